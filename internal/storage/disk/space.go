@@ -66,6 +66,12 @@ func (s Space) getWorkingBytes() uint64 {
 // MaxGarbageBytes returns the garbage that the state may keep if NeedsCompaction is true.
 func (s Space) MaxGarbageBytes() uint64 { return s.getWorkingBytes() / 8 }
 
+// RewriteMarginBytes returns the free space that the rewrite of a partition leaves to the log. Below CompactionBytes the
+// log may grow by an eighth of the free space, and a larger margin would prevent the rewrites that deletions depend on.
+func (s Space) RewriteMarginBytes() uint64 {
+	return min(s.ReserveBytes()/8, max(s.FreeBytes/8, minWorkingBytes))
+}
+
 // MaxNextSegmentBytes returns the size that the free space allows a new log segment to have.
 func (s Space) MaxNextSegmentBytes() uint64 { return s.getWorkingBytes() / 16 }
 

@@ -36,13 +36,50 @@ func (r keyRange) contains(key []byte) bool {
 	return bytes.Compare(r.lower, key) <= 0 && bytes.Compare(key, r.upper) < 0
 }
 
+func (r keyRange) containsPartition(p *partition) bool {
+	return r.contains(p.lower) && r.contains(p.largest)
+}
+
 // DeleteRange implements kv.Writer. It is rare, so it rewrites partitions instead of giving every read a tombstone to check.
+// If space is short, it deletes single keys and leaves the rewrite to the cleaning, which can wait for space.
 func (e *edit) DeleteRange(lower, upper []byte) {
+	deleted := keyRange{lower, upper}
 	for _, p := range slices.Clone(e.partitions) {
-		if bytes.Compare(p.lower, upper) < 0 && bytes.Compare(lower, p.largest) <= 0 {
-			_ = e.store.stop(e.rewritePartitions([]*partition{p}, keyRange{lower, upper}))
+		if bytes.Compare(p.lower, upper) >= 0 || bytes.Compare(lower, p.largest) > 0 {
+			continue
+		}
+		if deleted.containsPartition(p) || e.reserveCopySpace(p.LiveBytes) || !e.deleteKeysIfSmaller(p, deleted) {
+			_ = e.store.stop(e.rewritePartitions([]*partition{p}, deleted))
 		}
 	}
+}
+
+// deleteKeysIfSmaller deletes each key of p in deleted, unless that writes more than a copy of the other records would,
+// or a read fails. It reports whether it has done so.
+func (e *edit) deleteKeysIfSmaller(p *partition, deleted keyRange) bool {
+	var keys [][]byte
+	var deletionBytes, keptBytes int
+	err := e.cursor.seek(p.tables, nil)
+	for ; err == nil && e.cursor.isValid(); err = e.cursor.advance() {
+		switch r := e.cursor.getRecord(); {
+		case r.kind == kindDeletion:
+		case deleted.contains(r.key):
+			keys = append(keys, bytes.Clone(r.key))
+			deletionBytes += len(r.encoded) - len(r.value)
+		case r.kind == kindReference:
+			keptBytes += len(r.encoded) + int(decodeExtent(r.value).length)
+		default:
+			keptBytes += len(r.encoded)
+		}
+	}
+	if err != nil || deletionBytes >= keptBytes {
+		return false
+	}
+	for _, key := range keys {
+		e.Delete(key)
+	}
+	e.finishPartition() // The next key may be a smaller one.
+	return true
 }
 
 func (e *edit) rewriteOversizedFiles() {
@@ -90,7 +127,7 @@ type addFunc func(w *tableWriter, key []byte, keyHash uint64, value []byte) (rec
 // visitValues passes the values of p outside skipped to visit, until the store stops. It passes a damaged large value
 // as its whole record, so that the copy fails the same checks.
 func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte, add addFunc)) error {
-	if skipped.contains(p.lower) && skipped.contains(p.largest) {
+	if skipped.containsPartition(p) {
 		return nil
 	}
 	err := e.cursor.seek(p.tables, nil)
@@ -117,7 +154,7 @@ func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value
 // hasSpaceToRewrite leaves some space to the log. While an export or a view holds the replaced files, a rewrite frees
 // nothing, so it also leaves the space of deletions and acquires.
 func (e *edit) hasSpaceToRewrite(liveBytes int64) bool {
-	marginBytes := min(uint64(liveBytes), e.space.ReserveBytes()/8)
+	marginBytes := min(uint64(liveBytes), e.space.RewriteMarginBytes())
 	if e.store.exportCount.Load() > 0 || e.store.HasUnreleasedFiles() {
 		marginBytes = e.space.ReserveBytes()/4*3 + e.store.EstimateCompactionBytes()
 	}

@@ -179,7 +179,11 @@ func (e *edit) reserveMergeSpace(tables []*table) bool {
 	for _, table := range tables {
 		sizeBytes += table.getSizeBytes()
 	}
-	// The rest of the flush needs space too.
+	return e.reserveCopySpace(sizeBytes)
+}
+
+// reserveCopySpace reports whether an optional copy of sizeBytes leaves space for the rest of the flush.
+func (e *edit) reserveCopySpace(sizeBytes int64) bool {
 	if uint64(sizeBytes) > e.space.FreeBytes/4 {
 		return false
 	}

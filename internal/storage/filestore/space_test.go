@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/iterations"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
@@ -75,6 +77,55 @@ func TestDeletionsFitADiskThatAnotherProgramHasFilled(t *testing.T) {
 	current := f.measureUsage()
 	growthBytes := current.liveBytes + current.garbageBytes - previous.liveBytes - previous.garbageBytes
 	knownissue.ExpectFailure(t, "reviewer-1", growthBytes <= int64(fs.usage.AvailBytes))
+}
+
+func TestCleaningNeedsLittleMoreFreeSpaceThanThePartition(t *testing.T) {
+	const keyCount, valueBytes = 100, 100 << 10
+	fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}}
+	f := newFixture(t, newOptions(fs), 1)
+	writeValues(t, f.Store, keyCount, 1, valueBytes)
+	fs.usage.AvailBytes = keyCount * valueBytes * 5 / 4
+	writeValues(t, f.Store, keyCount, 10, 0)
+	require.NoError(t, f.removeGarbage())
+	require.Less(t, f.measureUsage().garbageBytes, int64(valueBytes))
+}
+
+func TestRangeDeletionWritesLittleOnAFullDisk(t *testing.T) {
+	const keyCount = 4000
+	// The deletion of single keys fits only in the first case, and a rewrite only in the second.
+	for _, deletedCount := range []int{10, keyCount - 10} {
+		fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}}
+		f := newFixture(t, newOptions(fs), 1)
+		writeValues(t, f.Store, keyCount, 1, 200)
+		previous := *f.current.Load().partitions[0]
+		fs.usage.AvailBytes = 8 << 10
+		_, err := f.appendWrites(func(writer kv.Writer) { writer.DeleteRange(formatKey(0), formatKey(3*deletedCount)) })
+		require.NoError(t, err)
+		current := f.current.Load().partitions[0]
+		writtenBytes := current.Length
+		if current.file == previous.file {
+			writtenBytes -= previous.Length
+		}
+		require.LessOrEqual(t, uint64(writtenBytes), fs.usage.AvailBytes, "deletedCount %d", deletedCount)
+		require.EqualValues(t, keyCount-deletedCount, current.KeyCount)
+	}
+}
+
+func TestStoreMatchesTheModelWithoutSpaceForRewrites(t *testing.T) {
+	fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 64 << 10}}
+	f := newFixture(t, newOptions(fs), 200)
+	for round := range iterations.ScaleCount(150) {
+		fs.usage.AvailBytes = f.random.Uint64N(1 << f.random.IntN(16))
+		for range 1 + f.random.IntN(8) { // A flush can have overlapping ranges, and later writes in them.
+			f.commitRandomBatch()
+		}
+		require.NoError(t, f.Flush())
+		require.Equal(t, f.requireContent(f.model), f.requireContent(f.Store), "round %d", round)
+		require.NoError(t, f.VerifyFiles(t.Context(), new(atomic.Int64)))
+	}
+	actual, err := recoverContent(fs, f.keyCount)
+	require.NoError(t, err)
+	require.Equal(t, f.requireContent(f.model), actual)
 }
 
 func TestOpenFreesTheTailOfAFailedFlush(t *testing.T) {
