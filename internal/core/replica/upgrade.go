@@ -26,7 +26,8 @@ type formatUpgrade struct {
 // getUpgradeFormat returns the value of wire.Entry.StateFormat: the newest format that all members support, or 0 if
 // the state has it. Every entry requests the upgrade until the primary has applied one.
 func (c *Core) getUpgradeFormat() uint32 {
-	if c.position.Format == state.FormatVersion {
+	// A voter that is being removed is no member, but the end of the joint configuration may still need it.
+	if c.position.Format == state.FormatVersion || len(c.Membership().GetOutgoingVoterIds()) > 0 {
 		return 0
 	}
 	format := uint32(state.FormatVersion)

@@ -112,7 +112,7 @@ func (c *logChecker) initialize(founder *disk) {
 	c.reference.SetSimulationBounds(bounds)
 	c.appendEntry(consensus.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
-		Payload: wire.AppendMessage(nil, &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor}}),
+		Payload: wire.AppendMessage(nil, &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor, StateFormat: genesis.StateFormat}}),
 	}, 1)
 }
 

@@ -21,3 +21,29 @@ func TestEmptyReplicaRelaysRequestsOfTheCellsFormat(t *testing.T) {
 		s.requireTrue(op.response.GetError().GetCode() == wire.Code_NOT_FOUND, "the primary answers")
 	})
 }
+
+func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		reportFormat4 := func(message *wire.PeerMessage) bool {
+			if message.Status != nil {
+				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			if message.HeartbeatReply != nil {
+				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			return false
+		}
+		s.dropMessages(reportFormat4, nil)
+		s.startHealthyCell(newSettings(2))
+		hosts := s.listHostsFromPrimary()
+		primary, removed := hosts[0].getEngine(), hosts[1].getEngine()
+		s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_REMOVE_MEMBER, hosts[1].name, ""))
+		for range 200 {
+			s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+			s.runFor(200 * time.Microsecond)
+		}
+		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format == wire.StateFormat5 })
+		s.runFor(time.Second)
+		s.requireTrue(removed.machine.Position().Format < wire.StateFormat5, "the removed voter applies no upgrade")
+	})
+}
