@@ -122,8 +122,9 @@ func (c *Core) addDamageCondition(status *wire.ReplicaStatus) {
 			"mutation: restore a backup file, or stop the clients and restart it with --confirm-disputed-state to repair or export its files")
 	case c.damage.lacksIntactPrimary:
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state is damaged, and no healthy voter has an "+
-			"intact one, so backups and reads of the damaged record fail: start the stopped voters, or run lockcell backup save, which "+
-			`starts a scrub, and overwrite the file "PATH" in its log line with lockcell put PATH; do not change the data directory`)
+			"intact one, so backups and reads of the damaged record fail: start the stopped voters, or run lockcell backup save with only "+
+			`this replica in --endpoints, which starts a scrub, and overwrite the file "PATH" in its log line with `+
+			"lockcell put PATH; do not change the data directory")
 	default:
 		status.AddCondition(wire.ConditionSeverity_WARNING, "state_damaged", "the stored state is damaged: the replica relays its "+
 			"requests, and repairs itself once the other voters are a healthy majority")
