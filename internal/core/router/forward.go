@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,6 +59,30 @@ type lane struct {
 	sentBytes, finishedBytes int
 	// progressAt is the time of the latest answer, or of the first send after all were answered.
 	progressAt time.Duration
+	// expired holds the writes that have passed their deadline and may still be queued at the primary, in the order of their tokens.
+	// They keep their expiredBytes of the window: once most writes wait that long, nothing else bounds that queue.
+	expired      []expiredWrite
+	expiredBytes int
+}
+
+type expiredWrite struct {
+	token     uint64
+	sizeBytes int
+}
+
+func (l *lane) getUsedWindowBytes() int { return l.sentBytes + l.expiredBytes }
+
+// recordResult takes the token of one of the lane's calls. The primary keeps their order, so it has no earlier one.
+func (l *lane) recordResult(token uint64, now time.Duration) {
+	l.progressAt = now
+	for ; len(l.expired) > 0 && l.expired[0].token <= token; l.expired = l.expired[1:] {
+		l.expiredBytes -= l.expired[0].sizeBytes
+	}
+}
+
+func (l *lane) hasExpiredWrite(token uint64) bool {
+	_, isFound := slices.BinarySearchFunc(l.expired, token, func(write expiredWrite, token uint64) int { return cmp.Compare(write.token, token) })
+	return isFound
 }
 
 // forwarding is the state of a call that goes to the primary.
@@ -114,7 +139,7 @@ func (r *Router) sendQueued() {
 	batchBytes := 0
 	for index := range laneCount {
 		queue, takenCount, limit := f.lanes[index].queue, 0, r.getWindowBytes(index)
-		for ; takenCount < len(queue) && f.lanes[index].sentBytes < limit; takenCount++ {
+		for ; takenCount < len(queue) && f.lanes[index].getUsedWindowBytes() < limit; takenCount++ {
 			call := queue[takenCount]
 			if call.finished {
 				continue
@@ -158,7 +183,7 @@ func (r *Router) markSent(call *Call) *wire.Command {
 	call.isSent = true
 	call.sendCount++
 	lane := &f.lanes[call.laneIndex]
-	if lane.sentBytes == 0 {
+	if lane.getUsedWindowBytes() == 0 {
 		lane.progressAt = r.now
 	}
 	lane.sent = append(lane.sent, call)
@@ -184,9 +209,14 @@ func (r *Router) Complete(token uint64, response *wire.Response) {
 	f := &r.forwarder
 	call := f.callByToken[token]
 	if call == nil {
+		for index := range f.lanes {
+			if f.lanes[index].hasExpiredWrite(token) {
+				f.lanes[index].recordResult(token, r.now)
+			}
+		}
 		return
 	}
-	f.lanes[call.laneIndex].progressAt = r.now
+	f.lanes[call.laneIndex].recordResult(token, r.now)
 	if r.isInDoubt(call, response) {
 		response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
 			"an earlier copy of the request may have taken effect; the last one failed: %s", response.Error.Message)
@@ -229,6 +259,7 @@ func (l *lane) requeueSent() {
 		call.isSent = false
 	}
 	l.queue, l.sent, l.sentBytes = append(l.sent, l.queue...), nil, 0
+	l.expired, l.expiredBytes = nil, 0
 }
 
 // checkLaneTimeouts takes time in proportion to the calls that have finished, however long the queues are. It resends
@@ -243,8 +274,8 @@ func (r *Router) checkLaneTimeouts() {
 		if (len(lane.sent) == 0) != (lane.sentBytes == 0) {
 			invariant.Fail("lane %d has %d sent calls and %d bytes of its window in use", index, len(lane.sent), lane.sentBytes)
 		}
-		timeout := laneStallTimeout * time.Duration(1+lane.sentBytes/(maxBatchBytes/2))
-		if len(lane.sent) > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {
+		timeout := laneStallTimeout * time.Duration(1+lane.getUsedWindowBytes()/(maxBatchBytes/2))
+		if lane.getUsedWindowBytes() > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {
 			lane.requeueSent()
 		}
 	}
@@ -257,12 +288,24 @@ func (r *Router) expireOldest(calls []*Call) []*Call {
 		case call.finished:
 		case r.now < call.deadline:
 			return calls
-		case call.sendCount == 0 || call.relayingPeer != "" || isRead(call):
-			r.finish(call, r.newUnavailableResponse())
 		default:
-			r.finish(call, wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
-				"replica %q sent the request to the primary and saw no result within %v", r.name, CallTimeout))
+			r.expireCall(call)
 		}
 	}
 	return calls
+}
+
+func (r *Router) expireCall(call *Call) {
+	// A relayed write waits in a lane of the primary's router, whose own window applies.
+	if call.isSent && !call.wasRelayed && (call.laneIndex == laneSmall || call.laneIndex == laneLarge) {
+		lane := &r.forwarder.lanes[call.laneIndex]
+		lane.expired = append(lane.expired, expiredWrite{call.token, call.sizeBytes})
+		lane.expiredBytes += call.sizeBytes
+	}
+	if call.sendCount == 0 || call.relayingPeer != "" || isRead(call) {
+		r.finish(call, r.newUnavailableResponse())
+	} else {
+		r.finish(call, wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+			"replica %q sent the request to the primary and saw no result within %v", r.name, CallTimeout))
+	}
 }

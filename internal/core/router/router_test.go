@@ -270,6 +270,46 @@ func TestFullWindowOnASlowLinkIsNotResent(t *testing.T) {
 	require.Len(t, f.commands, 4)
 }
 
+// The primary has one queue, so a renewal waits for all the writes that it has received.
+func TestWritesThatTimeOutDoNotLengthenThePrimarysQueue(t *testing.T) {
+	const sizeBytes, serviceTime = MaxCreditBytes / 4, 8 * timeStep
+	f := newFixture(t, View{Primary: "primary"})
+	var primaryQueue []uint64
+	for range 3 * CallTimeout / serviceTime {
+		for range 2 {
+			f.submit(newWrite(sizeBytes))
+			f.advanceTime(serviceTime / 2)
+		}
+		primaryQueue = append(primaryQueue, f.takeSentTokens()...)
+		require.NotEmpty(t, primaryQueue, "at %v", f.now)
+		require.LessOrEqual(t, len(primaryQueue), MaxCreditBytes/sizeBytes, "at %v", f.now)
+		f.router.Complete(primaryQueue[0], &wire.Response{})
+		primaryQueue = primaryQueue[1:]
+	}
+}
+
+func TestWindowOfALostWriteIsFreed(t *testing.T) {
+	for name, reportLoss := range map[string]func(f *fixture, laterToken uint64){
+		"new primary":  func(f *fixture, _ uint64) { f.router.SetView(View{Primary: "other", CreditBytes: MaxCreditBytes}) },
+		"reconnect":    func(f *fixture, _ uint64) { f.router.ReportReconnect("primary") },
+		"later result": func(f *fixture, laterToken uint64) { f.router.Complete(laterToken, &wire.Response{}) },
+		"stall":        func(f *fixture, _ uint64) { f.advanceTime(laneStallTimeout + timeStep) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, View{Primary: "primary"})
+			lost := f.submit(newWrite(MaxCreditBytes * 3 / 4))
+			f.advanceTime(CallTimeout)
+			require.Equal(t, wire.Code_OUTCOME_UNKNOWN, f.responses[lost].GetError().GetCode())
+			later, queued := f.submit(newWrite(MaxCreditBytes/4)), f.submit(newWrite(MaxCreditBytes/4))
+			last := f.submit(newWrite(largeRequestBytes))
+			require.Equal(t, []uint64{lost.token, later.token}, f.takeSentTokens())
+			reportLoss(f, later.token)
+			f.router.Flush()
+			require.Subset(t, f.takeSentTokens(), []uint64{queued.token, last.token})
+		})
+	}
+}
+
 func TestExpiredCallsAreNotSentToTheNextPrimary(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary"})
 	sent := f.submit(newWrite(0))
