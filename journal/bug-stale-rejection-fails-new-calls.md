@@ -14,4 +14,9 @@ replica. Since refused dials are budgeted, those results stay for a quarter of t
 2.8 s, and 6 to over 10 s beside a paused replica, whose dials use the same budget (handlers-5). If the call's context ends
 first, it gets `ErrNotExecuted`, whose message names the refusals.
 
-**Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/core/clientcore`.
+**handlers-5 is open.** Two changes were considered, and neither was built. A dial without a refusal could use no interval, but a slow gateway looks
+like a paused one, so refused clients would add handshakes exactly when the gateways are overloaded. The client could prefer the endpoints that have
+refused it, but would then never reach one that accepts it. The delay gives no wrong answer.
+
+**Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/core/clientcore`. `TestPausedReplicaDelaysNoRejection` is the expected failure, and
+bounds the delay beside one paused replica at half of the lease.

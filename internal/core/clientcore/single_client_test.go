@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // newSingleClient returns an idle client and the gateway of its active connection.
@@ -169,7 +170,11 @@ type refusingHost struct {
 	refusal *wire.Error
 }
 
-func (h refusingHost) Dial(index int, _ string) {
+func (h refusingHost) Dial(index int, address string) {
+	if h.fleet.gateways[index].pausedUntil > h.fleet.now {
+		h.modelClient.Dial(index, address)
+		return
+	}
 	h.fleet.handshakeCount++
 	h.fleet.schedule(networkDelay, func() {
 		h.pool.HandleHello(index, &wire.ServerHello{Error: h.refusal}, h.fleet.now)
@@ -216,4 +221,36 @@ func TestRejectionsFromBeforeACallDoNotFailIt(t *testing.T) {
 		require.Nil(t, read.Failure)
 		require.NotNil(t, read.Response)
 	}
+}
+
+// measureRejectionDelay returns the longest wait of a call for the refusal of its client's credentials.
+func measureRejectionDelay(t *testing.T, pausedCount int) (maxDelay time.Duration) {
+	t.Helper()
+	f, c, _ := newSingleClient()
+	c.pool.config.Host = refusingHost{c, &wire.Error{Code: wire.Code_UNAUTHENTICATED}}
+	for index, g := range f.gateways {
+		g.killProcess()
+		if g.isDown = false; index < pausedCount {
+			g.pausedUntil = time.Hour
+		}
+	}
+	f.runFor(time.Minute)
+	for range 20 {
+		read, startTime := c.startCall(newRead()), f.now
+		for read.Failure == nil {
+			require.Less(t, f.now-startTime, time.Minute)
+			f.runFor(10 * time.Millisecond)
+		}
+		require.Equal(t, wire.Code_UNAUTHENTICATED, read.Failure.Reply.GetCode())
+		maxDelay = max(maxDelay, f.now-startTime)
+	}
+	return maxDelay
+}
+
+func TestPausedReplicaDelaysNoRejection(t *testing.T) {
+	const dialInterval, tolerance = wire.DefaultSessionLease / 4, 20 * time.Millisecond
+	require.LessOrEqual(t, measureRejectionDelay(t, 0), dialInterval+tolerance)
+	delay := measureRejectionDelay(t, 1)
+	require.LessOrEqual(t, delay, 2*dialInterval+tolerance)
+	knownissue.ExpectFailure(t, "handlers-5", delay <= dialInterval+tolerance)
 }
