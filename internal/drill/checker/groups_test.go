@@ -93,3 +93,11 @@ func TestAbortedGroupHasNoMeasuredShards(t *testing.T) {
 	result := checkSteps(t, []step{join, newShardCount(100, 1), newOwnership(10, 1000, 1, 1)}, nil)
 	require.Zero(t, result.ShardCount, "a report would show these shards as never served")
 }
+
+func TestReportsTwoOwnersOfAShardOfAnAbortedGroup(t *testing.T) {
+	steps := []step{newOwnership(10, 1000, 1, 1), newOwnership(990, 2000, 2, 2), newShardCount(100, 1)}
+	for worker := range uint64(2) {
+		steps = append(steps, step{Kind: history.KindGroupJoin, Worker: worker + 1, Path: groupPath, Completed: runStart})
+	}
+	requireViolation(t, checkSteps(t, steps, nil), MutualExclusion, []int{0, 1})
+}

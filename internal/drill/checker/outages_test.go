@@ -103,3 +103,28 @@ func TestOnlyAWorkerThatCannotReachTheMajorityMayLoseItsSession(t *testing.T) {
 		})
 	}
 }
+
+// isolateWorker2 pins worker 2 to a replica that is stopped from startMs until endMs.
+func isolateWorker2(startMs, endMs int) func(*history.Run) {
+	return func(run *history.Run) {
+		fault := newFault(history.FaultKill, "a")
+		fault.Start, fault.Injected, fault.Repaired = getInstantAtMs(startMs), getInstantAtMs(startMs), getInstantAtMs(endMs)
+		run.Faults, run.PinnedTasks = []history.Fault{fault}, []history.PinnedTask{{Replica: "a", FirstWorker: 2, LastWorker: 2}}
+	}
+}
+
+func TestShortIsolationExcusesNoLostSession(t *testing.T) {
+	steps := []step{newSessionStep(history.KindSessionExpired, 21100, 2)}
+	requireViolation(t, checkSteps(t, steps, isolateWorker2(18000, 21000)), SessionSurvival, []int{0})
+}
+
+// The holder crashes at 1 s, and the waiter is isolated when the lease ends.
+func TestIsolationOfAWaiterOnlyPostponesTheTakeoverBound(t *testing.T) {
+	checkGrant := func(grantMs int) *Result {
+		return checkSteps(t, []step{
+			newAcquire(10, 1, 1, 50), newAcquire(20, 2, 2, 0), newCrash(1000, 1), newWait(30, 3, 2, 51).withEnd(grantMs),
+		}, isolateWorker2(12000, 14000))
+	}
+	requirePass(t, checkGrant(29800))
+	require.Equal(t, map[Promise]int{LeaseExpiry: 1}, checkGrant(30200).ViolationCounts)
+}

@@ -18,6 +18,9 @@ type workerFault struct {
 	source   reference
 }
 
+// isIsolation reports whether faults of replicas kept the worker from the majority. No record shows that.
+func (f workerFault) isIsolation() bool { return f.source == 0 }
+
 // IsHealthy reports whether worker was neither crashed, paused nor cut off between start and end.
 func (h Health) IsHealthy(worker uint64, start, end time.Duration) bool {
 	return !slices.ContainsFunc(h[worker], func(fault workerFault) bool { return fault.overlaps(interval{start, end}) })

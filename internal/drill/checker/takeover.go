@@ -115,15 +115,26 @@ func (m *lockModel) checkTakeover(waiter *claim, end occurrence, isGranted bool)
 		return
 	}
 	blocker, crash := m.findLastCrashedBlocker(waiter)
-	// A fault of waiter delays the takeover only if the lock could already have been granted.
-	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, min(max(waiter.created.time, blocker.session.leaseEnd), end.time), end.time) {
-		return
-	}
-	if m.lastRemovalTime > blocker.session.leaseEnd {
+	if blocker == nil || m.lastRemovalTime > blocker.session.leaseEnd {
 		return // blocker may have expired in the queue, behind a live claim that has left since
 	}
-	if m.isOverdue(crash, blocker.session.lease, end.time) {
+	// A fault of waiter delays the takeover only if the lock could already have been granted.
+	window := interval{min(max(waiter.created.time, blocker.session.leaseEnd), end.time), end.time}
+	allowedFrom, isIsolated := crash, false
+	for _, fault := range m.health[waiter.session.worker] {
+		if !fault.overlaps(window) {
+			continue
+		}
+		if !fault.isIsolation() {
+			return
+		}
+		allowedFrom.start, isIsolated = max(allowedFrom.start, fault.end), true
+	}
+	if m.isOverdue(allowedFrom, blocker.session.lease, end.time) {
 		m.reportOverdue(blocker, end, waiter.created.source)
+	}
+	if isIsolated {
+		return // The wait measures the isolation.
 	}
 	// A wait that was given up before the lease had to end says nothing about the takeover time.
 	sinceCrash := end.time - crash.start
