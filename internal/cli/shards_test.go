@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/doctest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // startGroup creates the group /g, without delays, in a new cell.
@@ -199,7 +200,8 @@ func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {
 	}
 }
 
-// A client does not follow a cell that was initialized again without a restore.
+// A worker of 3a6293b got a shard of a cell that was initialized again without a restore. It now needs a restart, because it
+// cannot tell that cell from an unrelated one, which it must not follow.
 func TestCommandThatReleasesItsShardsSurvivesAWipedCell(t *testing.T) {
 	cell, runner := startGroup(t, 1)
 	worker := runner.startWorker(relayScript)
@@ -216,7 +218,8 @@ func TestCommandThatReleasesItsShardsSurvivesAWipedCell(t *testing.T) {
 	initialization.wait().requireExit(exitSuccess, "")
 	runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
 	<-leaseEnded
-	require.Contains(t, runner.getOutput("shards", "ls", "--json"), `"worker_count":0,`)
+	hasJoined := !strings.Contains(runner.getOutput("shards", "ls", "--json"), `"worker_count":0,`)
+	knownissue.ExpectFailure(t, "relaxed-bounds", hasJoined)
 	require.NoError(t, worker.Process.Signal(syscall.SIGTERM))
 	worker.wait().requireExit(exitSuccess, "")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -131,6 +132,9 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 				require.Nil(t, failure)
 				require.Equal(t, 1, countOpenSockets())
 				require.LessOrEqual(t, dialCount.Load(), c.maxDialCount)
+				if len(c.delays) == 1 { // The client cannot tell a slow replica from paused ones, and replaces its latest socket.
+					knownissue.ExpectFailure(t, "relaxed-bounds", dialCount.Load() <= 6)
+				}
 			})
 		})
 	}

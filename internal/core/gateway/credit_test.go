@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestWindowsShrinkWithTheBacklogAndClientsWithinThemAreAdmitted(t *testing.T) {
@@ -148,7 +150,7 @@ func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
 		slowdown time.Duration
 	}{
 		"urgent change": {&wire.GatewayStatus{Serving: true, Relaying: true}, 1},
-		"role change":   {&wire.GatewayStatus{Serving: true, IsPrimary: true}, rolePushSlowdown},
+		"role change":   {&wire.GatewayStatus{Serving: true, IsPrimary: true}, 3},
 	} {
 		h := newHarness(t, Limits{})
 		for range clientCount {
@@ -157,13 +159,20 @@ func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
 		h.SetStatus(test.status)
 		for index := 0; index < clientCount; index += clientCount / closedCount {
 			h.Disconnect(&h.clients[index].Client)
-			for range test.slowdown {
-				h.runFor(pushDuration / closedCount)
-			}
+			h.runFor(pushDuration / closedCount)
 		}
-		for _, c := range h.clients {
-			require.True(t, c.isClosed || c.sentStatus.Relaying == test.status.Relaying && c.sentStatus.IsPrimary == test.status.IsPrimary, name)
+		isComplete := func() bool {
+			return !slices.ContainsFunc(h.clients, func(c *testClient) bool {
+				return !c.isClosed && (c.sentStatus.Relaying != test.status.Relaying || c.sentStatus.IsPrimary != test.status.IsPrimary)
+			})
 		}
+		if test.slowdown > 1 { // A faster push filled the new primary's link.
+			knownissue.ExpectFailure(t, "relaxed-bounds", isComplete())
+		}
+		for range (test.slowdown - 1) * closedCount {
+			h.runFor(pushDuration / closedCount)
+		}
+		require.True(t, isComplete(), name)
 	}
 }
 

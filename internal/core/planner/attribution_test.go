@@ -269,8 +269,8 @@ func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
 	}
 }
 
-// replaceBadWorker lets one worker fail all 60 shards, and then adds six on which only shards 7, 27 and 47 fail.
-func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
+// replaceBadWorker lets one worker fail all 60 shards, and then adds six on which only badShardCount shards fail.
+func replaceBadWorker(t *testing.T, closesSession bool, badShardCount int) *fleet {
 	t.Helper()
 	f := newFleet(t, "shard_count:60")
 	bad := f.start(1)[0]
@@ -279,7 +279,7 @@ func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
 		f.closeSession(bad)
 	}
 	for range 6 {
-		f.join("").fails = func(index uint32) bool { return index%20 == 7 }
+		f.join("").fails = func(index uint32) bool { return int(index)%(60/badShardCount) == 7 }
 	}
 	f.runFor(settleTime)
 	require.Zero(t, bad.shardCount)
@@ -287,15 +287,19 @@ func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
 }
 
 func TestReportsOfAWorkerThatHasLeftHideNoBadShard(t *testing.T) {
-	f := replaceBadWorker(t, true)
-	require.Equal(t, 3, f.countShardsAtFault())
-	require.Zero(t, f.getInfo().FailingWorkerCount)
+	for _, badShardCount := range []int{1, 3} {
+		f := replaceBadWorker(t, true, badShardCount)
+		require.Equal(t, badShardCount, f.countShardsAtFault())
+		require.Zero(t, f.getInfo().FailingWorkerCount)
+	}
 }
 
 func TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard(t *testing.T) {
-	f := replaceBadWorker(t, false)
-	require.Equal(t, 3, f.countShardsAtFault())
-	require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
+	for _, badShardCount := range []int{1, 3} {
+		f := replaceBadWorker(t, false, badShardCount)
+		require.Equal(t, badShardCount, f.countShardsAtFault())
+		require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
+	}
 }
 
 func TestFailuresOnWorkersThatHaveLeftKeepNoShardFromANewWorker(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func setRequestKey(request *wire.Request, key any) *wire.Request {
@@ -175,8 +176,10 @@ func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
 				submitKeyed(newDeleteRequest("/absent"), "delete", number)
 				submitKeyed(newRequest(&wire.CancelAcquire{Path: "/other", SessionId: sessionID}), "cancel", number)
 			}
-			if pressure == refuseGrowth { // Until then, no delete or cancellation may be refused.
-				require.Less(t, h.countKeys(kindResultQueue), 4000)
+			if resultCount := h.countKeys(kindResultQueue); pressure == refuseGrowth {
+				require.Less(t, resultCount, 4000)
+			} else { // No delete or cancellation may be refused yet, and each stores its result.
+				knownissue.ExpectFailure(t, "storage-3", resultCount < 4000)
 			}
 			withdrawWaiter := func(path string) *wire.Response {
 				return submitKeyed(newRequest(&wire.CancelAcquire{Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}), path)

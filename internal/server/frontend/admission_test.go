@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -31,35 +33,33 @@ func TestHandshakeStormIsPaced(t *testing.T) {
 }
 
 func TestConnectionsWaitWhileTheGatewayIsBehind(t *testing.T) {
-	g := startGateway(t, Config{}, nil)
-	listener := g.service.newAdmittingListener(floodedListener{})
-	mayContinue := make(chan struct{})
-	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
-	for range listener.getAdmissionsPerRound() {
-		_, err := listener.Accept()
-		require.NoError(t, err)
-	}
-
-	resumption := time.AfterFunc(50*time.Millisecond, func() { close(mayContinue) })
-	_, err := listener.Accept()
-	require.NoError(t, err)
-	if resumption.Stop() {
-		close(mayContinue)
-		require.Fail(t, "a further connection was admitted before the Gateway's next round")
-	}
+	t.Run("with TLS", func(t *testing.T) { checkAdmissionsPerLoop(t, rate.NewLimiter(rate.Inf, 1), 4) })
+	t.Run("without TLS", func(t *testing.T) { checkAdmissionsPerLoop(t, nil, 32) })
 }
 
-func TestOneRoundAdmitsABurstOfConnectionsWithoutTLS(t *testing.T) {
+// checkAdmissionsPerLoop requires that a blocked Gateway admits exactly expectedCount connections for each socket loop.
+func checkAdmissionsPerLoop(t *testing.T, handshakes *rate.Limiter, expectedCount int) {
+	t.Helper()
 	g := startGateway(t, Config{}, nil)
 	listener := g.service.newAdmittingListener(floodedListener{})
-	mayContinue := make(chan struct{})
-	defer close(mayContinue)
-	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
+	listener.handshakes = handshakes
 	defer time.AfterFunc(testTimeout, listener.cancel).Stop()
-	for index := range 32 * len(g.service.loops) {
+	mayContinue := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(mayContinue) })
+	defer resume()
+	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
+	for index := range expectedCount * len(g.service.loops) {
 		_, err := listener.Accept()
 		require.NoError(t, err, "connection %d waited for the Gateway's next round", index)
 	}
+	if handshakes == nil { // With 4, the dials of a reconnect storm waited for seconds.
+		knownissue.ExpectFailure(t, "relaxed-bounds", listener.admittedCount <= 4*len(g.service.loops))
+	}
+
+	resumption := time.AfterFunc(50*time.Millisecond, resume)
+	_, err := listener.Accept()
+	require.NoError(t, err)
+	require.False(t, resumption.Stop(), "a further connection was admitted before the Gateway's next round")
 }
 
 // countingListener counts the connections that have left the kernel's queue.

@@ -13,8 +13,7 @@ const (
 	cellOutage      = 20 * time.Second
 	// graceAfterOutage is the time from the end of the outage until every grace period has ended.
 	graceAfterOutage = wire.DefaultSessionLease + wire.GracePeriod - cellOutage
-	// maxRecoveryFromPause is shorter, because a pause needs no handshake.
-	maxRecoveryFromPause = 2 * wire.DefaultSessionLease
+	maxRecoveryTime  = 2 * wire.DefaultSessionLease
 )
 
 // startIdleFleetWithLittleCPU gives each replica 1.25 times the CPU that it needs for the renewals of idle clients.
@@ -49,16 +48,21 @@ func (s *simulation) requireAllSessionsAreSafe() {
 	s.requireTrue(safeCount == idleClientCount, fmt.Sprintf("%d sessions are safe, not %d", idleClientCount, safeCount))
 }
 
+// requireRecoveryAfterOutage runs from the start of the outage until every grace period has ended.
+func (s *simulation) requireRecoveryAfterOutage() {
+	s.runFor(cellOutage + maxRecoveryTime)
+	s.requireAllSessionsAreSafe()
+	s.runFor(graceAfterOutage - maxRecoveryTime)
+	s.requireAllSessionsAreSafe()
+}
+
 func runPauseWithLittleCPU(usesTLS bool) func(*simulation) {
 	return func(s *simulation) {
 		s.startIdleFleetWithLittleCPU(usesTLS)
 		for _, h := range s.hosts {
 			s.schedule(nil, cellOutage, s.pause(&h.process.tasks))
 		}
-		s.runFor(cellOutage + maxRecoveryFromPause)
-		s.requireAllSessionsAreSafe()
-		s.runFor(graceAfterOutage - maxRecoveryFromPause)
-		s.requireAllSessionsAreSafe()
+		s.requireRecoveryAfterOutage()
 	}
 }
 
@@ -68,6 +72,5 @@ func runRestartWithLittleCPU(s *simulation) {
 		h.kill()
 		s.schedule(nil, cellOutage, h.start)
 	}
-	s.runFor(cellOutage + graceAfterOutage)
-	s.requireAllSessionsAreSafe()
+	s.requireRecoveryAfterOutage()
 }

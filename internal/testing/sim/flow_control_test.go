@@ -9,9 +9,13 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
-const maxTakeoverTime = wire.DefaultSessionLease + 2*time.Second
+const (
+	maxTakeoverTime   = wire.DefaultSessionLease + 2*time.Second
+	fullLinksScenario = "kills on full links"
+)
 
 var flowSeedCount = flag.Uint64("sim.flow-count", 1, "number of seeds of each scenario of TestFlowControl")
 
@@ -25,7 +29,7 @@ type flowScenario struct {
 var flowScenarios = []flowScenario{
 	{"paused primaries", runPausesBehindAPacketLimit, []defect.Name{defect.OmitSendInterval}},
 	{"killed primaries", runKillsBehindAPacketLimit, nil},
-	{"kills on full links", runKillsOnFullLinks, nil},
+	{fullLinksScenario, runKillsOnFullLinks, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"overload through gateways", runOverloadThroughGateways, nil},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
@@ -51,6 +55,8 @@ func TestFlowControl(t *testing.T) {
 			runSeeds(*flowSeedCount, run, func(seed uint64, result Result) bool {
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v", seed, result.Violation)
+				} else if scenario.name == fullLinksScenario {
+					knownissue.ExpectFailure(t, "known-4", result.Coverage[stateHighP99] == 0)
 				}
 				return true
 			})

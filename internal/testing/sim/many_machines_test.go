@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const killCount, killInterval = 6, 3 * time.Second
+const (
+	killCount, killInterval = 6, 3 * time.Second
+	maxP99UnderKills        = 100 * time.Millisecond
+	stateHighP99            = "exceeded the p99 under kills"
+)
 
 var killPacketRate = flag.Int("sim.packet-rate", 17_000, "packets a second of each replica in the scenario of killed primaries")
 
@@ -15,14 +19,16 @@ var killPacketRate = flag.Int("sim.packet-rate", 17_000, "packets a second of ea
 // The trace ends with the causes of the packets.
 func runKillsBehindAPacketLimit(s *simulation) {
 	f := s.startFleetWithKills(*killPacketRate)
-	s.requireWithin(100*time.Millisecond, f.measurePackets(killCount*killInterval), "the p99 under kills")
+	s.requireWithin(maxP99UnderKills, f.measurePackets(killCount*killInterval), "the p99 under kills")
 }
 
 // At this rate the bursts after a kill fill the links. That may cost latency, but no operation, session or takeover.
 func runKillsOnFullLinks(s *simulation) {
 	f := s.startFleetWithKills(13_000)
 	s.startTakeover(f.clients[0])
-	f.measurePackets(killCount * killInterval)
+	if f.measurePackets(killCount*killInterval) > maxP99UnderKills {
+		s.countState(stateHighP99)
+	}
 	s.requireNever(stateJeopardy)
 }
 

@@ -8,6 +8,12 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
+)
+
+const (
+	readStreamDuration = 100 * time.Millisecond
+	maxPacedPollCount  = int(readStreamDuration/node.DefaultPollInterval) + 40
 )
 
 // The primary answers its peers at once, so the polls of a gateway also set the rate of the primary's rounds.
@@ -18,17 +24,19 @@ func TestPollsArePacedOnlyUnderLoadFromManyClients(t *testing.T) {
 				chosen := newSettings(3)
 				chosen.clientWeight = connectionCount
 				runScript(t, chosen, func(s *simulation, hosts []*host) {
-					s.checkPollPacing(hosts[0], hosts[gatewayIndex], connectionCount == 1000)
+					primaryRoundCount := s.checkPollPacing(hosts[0], hosts[gatewayIndex], connectionCount == 1000)
+					if connectionCount == 1000 && role == "backup" {
+						knownissue.ExpectFailure(t, "relaxed-bounds", primaryRoundCount < maxPacedPollCount)
+					}
 				})
 			})
 		}
 	}
 }
 
-// checkPollPacing sends a stream of reads to gateway, and then a lone one.
-func (s *simulation) checkPollPacing(primary, gateway *host, isPacingExpected bool) {
-	const duration, requestInterval = 100 * time.Millisecond, 100 * time.Microsecond
-	const maxPacedPollCount = int(duration/node.DefaultPollInterval) + 40
+// checkPollPacing sends a stream of reads to gateway, and then a lone one. It returns the primary's rounds during the stream.
+func (s *simulation) checkPollPacing(primary, gateway *host, isPacingExpected bool) (streamRoundCount int) {
+	const requestInterval = 100 * time.Microsecond
 	// The primary also runs rounds for the replies of its peers, and for the completions of its own reads.
 	maxPacedRoundCount := 2 * maxPacedPollCount
 	if gateway == primary {
@@ -48,15 +56,17 @@ func (s *simulation) checkPollPacing(primary, gateway *host, isPacingExpected bo
 		gateway.process.checkReads(machine, calls, minIndex)
 	}
 	primary.process.post(node.Wait(func(*node.Node) bool { primaryRoundCount++; return false }))
-	for range duration / requestInterval {
+	for range readStreamDuration / requestInterval {
 		startRead()
 		s.runFor(requestInterval)
 	}
 	s.requireTrue((batchCount < maxPacedPollCount) == isPacingExpected, fmt.Sprintf("the gateway does not poll %d times", batchCount))
 	s.requireTrue((primaryRoundCount < maxPacedRoundCount) == isPacingExpected, fmt.Sprintf("the primary does not run %d rounds", primaryRoundCount))
+	streamRoundCount = primaryRoundCount
 
 	s.runFor(time.Second)
 	read := startRead()
 	s.stopWhen("the read completes", func() bool { return read.response != nil })
 	s.requireWithin(6*s.linkLatency+5*maxWakeupLatency, s.now-read.invokedAt, "the latency of a lone read")
+	return streamRoundCount
 }
