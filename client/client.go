@@ -254,7 +254,7 @@ func (c *Client) mutateInInternalSession(ctx context.Context, request *wire.Requ
 			return response, err
 		}
 		// No copy was executed, so the request may take an ID from the next internal session.
-		request = &wire.Request{Operation: request.GetOperation()}
+		request = &wire.Request{FileGuard: request.GetFileGuard(), Operation: request.GetOperation()}
 	}
 }
 

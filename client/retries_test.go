@@ -149,6 +149,20 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 	})
 }
 
+func TestFileGuardAppliesInTheNextInternalSession(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putFile("/a", "content")
+		closeSession := &wire.CloseSession{SessionId: uint64(f.recorder.Events().Sessions[0].SessionID)}
+		request := &wire.Request{SessionSecret: []byte(f.createSession().Secret()), Operation: &wire.Request_CloseSession{CloseSession: closeSession}}
+		require.NoError(t, getError(rawclient.Execute(f.getContext(), f.Client, request)))
+
+		truncation := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: "/a"}}}
+		request = &wire.Request{FileGuard: &wire.FileGuard{Path: "/a"}, Operation: &wire.Request_Transaction{Transaction: truncation}}
+		require.ErrorIs(t, getError(rawclient.Execute(f.getContext(), f.Client, request)), client.ErrFailedPrecondition)
+	})
+}
+
 func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
