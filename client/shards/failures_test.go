@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,4 +186,48 @@ func TestWorkerThatReplacesItsSessionAfterAnOutageIsNotFailing(t *testing.T) {
 		}
 		g.requireBalance(2)
 	})
+}
+
+// refuseFailureReports answers as a cell with exhausted disks does.
+func refuseFailureReports(message clienttest.Message) (shouldDeliver bool) {
+	if message.IsRequest() && message.Request.GetReportShardFailure() != nil {
+		message.ReplyWithError(wire.Code_OVERLOADED)
+		return false
+	}
+	return true
+}
+
+func TestRefusedFailureReportDelaysNoRetry(t *testing.T) {
+	const failureCount, prepareTimeout = 5, 2 * time.Second
+	for _, failure := range []string{"early return", "failed preparation", "slow preparation"} {
+		t.Run(failure, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				cell := clienttest.StartCell(t)
+				connection, network := cell.Connect(client.Config{})
+				network.SetFilter(refuseFailureReports)
+				var attemptCount atomic.Int64
+				var isServed atomic.Bool
+				config := shards.Config{Path: groupPath, ShardCount: 1, Logger: slog.New(slog.DiscardHandler)}
+				config.GroupOptions = []client.GroupOption{client.WithStartDelay(0), client.WithPrepareTimeout(prepareTimeout)}
+				config.Prepare = func(context.Context, shards.Preparation) (any, error) {
+					if failure == "failed preparation" && attemptCount.Add(1) <= failureCount {
+						return nil, errors.New("no database")
+					}
+					if failure == "slow preparation" {
+						time.Sleep(2 * prepareTimeout)
+					}
+					return "state", nil
+				}
+				_, err := shards.Join(t.Context(), connection, config, func(ctx context.Context, _ shards.Shard) {
+					if failure != "early return" || attemptCount.Add(1) > failureCount {
+						isServed.Store(true)
+						<-ctx.Done()
+					}
+				})
+				require.NoError(t, err)
+				time.Sleep(15 * time.Second)
+				require.True(t, isServed.Load())
+			})
+		})
+	}
 }

@@ -45,9 +45,26 @@ func (s Shard) Fence() client.WriteOption { return client.IfSequencer(s.Path, s.
 // ReportFailure logs cause and shows it to the cell's operators. The cell moves the shard if a worker that is not
 // failing can take it, and prefers other workers to this one for at least a minute. A shard that fails on three
 // workers counts against none of them, and is retried with a backoff.
+//
+// It waits until the cell accepts the report or ctx ends, so give ctx a timeout if the handler is to retry afterwards.
 func (s Shard) ReportFailure(ctx context.Context, cause error) error {
-	s.worker.config.Logger.Warn("a shard handler is failing", "group", s.worker.config.Path, "shard", s.Index, "error", cause)
+	s.logFailure(cause)
 	return s.grant.ReportFailure(ctx, fmt.Sprint(cause))
+}
+
+func (s Shard) logFailure(cause error) {
+	s.worker.config.Logger.Warn("a shard handler is failing", "group", s.worker.config.Path, "shard", s.Index, "error", cause)
+}
+
+// startFailureReport does not wait for the cell, which refuses reports while its disks are exhausted. A report
+// is given up when the next one is due.
+func (s Shard) startFailureReport(ctx context.Context, cause error) {
+	s.logFailure(cause)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, failureWindow)
+		defer cancel()
+		_ = s.grant.ReportFailure(ctx, cause.Error()) // A later failure repeats the report.
+	}()
 }
 
 // Handler serves one shard on its own goroutine until ctx ends, which is before the ownership does. A
@@ -109,7 +126,7 @@ func (m *membership) repeatHandler(ctx context.Context, shard Shard) {
 		}
 		if ctx.Err() == nil && returnCount >= maxEarlyReturnCount && time.Since(reportedAt) >= failureWindow {
 			reportedAt = time.Now()
-			_ = shard.ReportFailure(ctx, fmt.Errorf("the handler returned early %d times in a row", returnCount))
+			shard.startFailureReport(ctx, fmt.Errorf("the handler returned early %d times in a row", returnCount))
 		}
 		waitBeforeRetry(ctx)
 	}

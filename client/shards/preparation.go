@@ -109,7 +109,7 @@ func (m *membership) completePreparation(ctx context.Context, shard Shard, task 
 		}
 		if time.Since(reportedAt) >= failureWindow {
 			reportedAt = time.Now()
-			_ = shard.ReportFailure(ctx, task.err) // A later failure repeats the report.
+			shard.startFailureReport(ctx, task.err)
 		}
 		task.cancel()
 		waitBeforeRetry(ctx)
@@ -135,7 +135,7 @@ func (m *membership) waitForPreparation(ctx context.Context, shard Shard, task *
 		case <-task.done: // The timeout can have passed since then.
 			return
 		default:
-			_ = shard.ReportFailure(ctx, fmt.Errorf("not prepared within the prepare timeout of %v", timeout))
+			shard.startFailureReport(ctx, fmt.Errorf("not prepared within the prepare timeout of %v", timeout))
 		}
 	}
 }

@@ -110,7 +110,13 @@ func (j *shardJob) serveShard(ctx context.Context, shard shards.Shard) {
 		if failure == nil {
 			return
 		}
-		reports.Do(func() { _ = shard.ReportFailure(ctx, failure) }) // A later failure repeats the report.
+		reports.Do(func() {
+			go func() { // The retry must not wait for a cell with exhausted disks.
+				ctx, cancel := context.WithTimeout(ctx, failureReportInterval)
+				defer cancel()
+				_ = shard.ReportFailure(ctx, failure) // A later failure repeats the report.
+			}()
+		})
 		_ = clock.Sleep(ctx, clock.AddJitter(failureRetryDelay))
 	}
 }

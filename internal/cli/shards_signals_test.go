@@ -1,13 +1,22 @@
 package cli
 
 import (
+	"errors"
+	"log/slog"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/client/shards"
 	"github.com/rookline/lockcell/internal/cli/supervisor"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestSecondSignalReachesTheCommandAfterOneToTheGroup(t *testing.T) {
@@ -30,4 +39,40 @@ func TestCompleteHandoverSucceedsAfterAnEarlierDeadline(t *testing.T) {
 	require.Equal(t, exitSuccess, reportError(job.ctx, job.command, job.convertResult(result, nil)))
 	job.owned[0] = new(handlerCall)
 	require.Equal(t, exitLockLost, reportError(job.ctx, job.command, job.convertResult(result, nil)))
+}
+
+// The supervisor reports MissedDeadline however long ago COMMAND survived the SIGTERM.
+func TestCommandThatSurvivedADeadlineKeepsItsExitCode(t *testing.T) {
+	const expectedCode = 3
+	job := newShardJob(newTestInvocation(t.Context()), celltest.Timeout, celltest.Timeout)
+	job.owned[0] = new(handlerCall)
+	result := &supervisor.Result{Status: expectedCode << 8}
+	require.Equal(t, expectedCode, reportError(job.ctx, job.command, job.convertResult(result, nil)))
+	result.MissedDeadline = true
+	knownissue.ExpectFailure(t, "libraries-2", reportError(job.ctx, job.command, job.convertResult(result, nil)) == expectedCode)
+}
+
+func TestRefusedFailureReportKeepsNoShardFromTheCommand(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		connection, network := clienttest.StartCell(t).Connect(client.Config{})
+		network.SetFilter(func(message clienttest.Message) bool {
+			isReport := message.IsRequest() && message.Request.GetReportShardFailure() != nil
+			if isReport {
+				message.ReplyWithError(wire.Code_OVERLOADED)
+			}
+			return !isReport
+		})
+		job := newShardJob(newTestInvocation(t.Context()), celltest.Timeout, celltest.Timeout)
+		defer close(job.exited)
+		_, err := shards.Join(t.Context(), connection, shards.Config{Path: "/g", ShardCount: 1, Logger: slog.New(slog.DiscardHandler)}, job.serveShard)
+		require.NoError(t, err)
+		call := <-job.started
+		call.failure = errors.New("no database")
+		close(call.finished)
+		select {
+		case <-job.started:
+		case <-time.After(2 * failureRetryDelay):
+			require.Fail(t, "the shard was not offered again")
+		}
+	})
 }

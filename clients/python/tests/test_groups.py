@@ -11,6 +11,7 @@ import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
+from lockcell import _transport
 from lockcell._clock import read_clock
 from lockcell._membership import Membership
 from lockcell._transport import Request, Response
@@ -485,3 +486,74 @@ def test_worker_repeats_a_join_that_fails_at_the_thread_limit(
         shards[0]._lease.end(lockcell.SessionState.EXPIRED)
         wait_until(lambda: worker._has_stopped or len(shards) == 2)
         assert len(client.get_group(GROUP).workers) == 1
+
+
+def refuse_requests(client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, route: str) -> threading.Event:
+    """Answer `route` as a cell with exhausted disks does. The event is set at the first refusal."""
+    send_copy, has_refused = _transport._send_copy, threading.Event()
+
+    def refuse_copy(discovery: Any, request: Request, *arguments: Any) -> Response:
+        if request.target.startswith(f"/v1/{route}/"):
+            has_refused.set()
+            raise lockcell.UnavailableError("too many replicas lack disk space")
+        return send_copy(discovery, request, *arguments)
+
+    monkeypatch.setattr(_transport, "_send_copy", refuse_copy)
+    monkeypatch.setattr(client._transport, "timeout", 10 * TIMEOUT_SECONDS)
+    return has_refused
+
+
+def test_refused_preparation_report_blocks_no_drain(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with client.join_group(GROUP, serve_shard, name="owner", shard_count=1, lease=60, **NO_DELAYS):
+        wait_until(lambda: list(client.list_shards(GROUP)))
+        has_refused = refuse_requests(client, monkeypatch, "shard-preparations")
+        with client.join_group(GROUP, serve_shard, lease=60) as successor:
+            client.cordon_worker(GROUP, "owner")
+            assert has_refused.wait(TIMEOUT_SECONDS)
+            try:
+                successor.start_drain()
+                wait_until(lambda: len(client.get_group(GROUP).workers) == 1)
+            finally:
+                monkeypatch.undo()
+
+
+def test_refused_preparation_report_is_repeated(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send, failures = client._transport.send, [lockcell.UnavailableError("timeout")]
+
+    def fail_first_report(request: Request, *arguments: Any) -> Response:
+        if request.target.startswith("/v1/shard-preparations/") and failures:
+            raise failures.pop()
+        return send(request, *arguments)
+
+    client.create_group(GROUP, 1, start_delay=0, rebalance_delay=0, prepare_timeout=600)
+    with client.join_group(GROUP, serve_shard, name="owner", lease=60):
+        wait_until(lambda: list(client.list_shards(GROUP)))
+        monkeypatch.setattr(client._transport, "send", fail_first_report)
+        with client.join_group(GROUP, serve_shard, name="successor", lease=60):
+            client.cordon_worker(GROUP, "owner")
+            wait_until(lambda: [shard.worker_name for shard in client.list_shards(GROUP)] == ["successor"])
+    assert not failures
+
+
+def test_refused_failure_report_blocks_no_retry_and_is_repeated(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shards: list[lockcell.Shard] = []
+
+    def raise_error(shard: lockcell.Shard) -> None:
+        shards.append(shard)
+        raise ValueError("no database")
+
+    monkeypatch.setattr("lockcell._shard._REPORT_INTERVAL_SECONDS", 10 * TIMEOUT_SECONDS)
+    with monkeypatch.context() as patch:
+        refuse_requests(client, patch, "shard-failures")
+        with client.join_group(GROUP, raise_error, shard_count=1, lease=60, **NO_DELAYS):
+            try:
+                wait_until(lambda: len(shards) >= 2)
+            finally:
+                patch.undo()
+            wait_until(lambda: "no database" in client.get_group(GROUP).workers[0].last_failure)

@@ -133,10 +133,12 @@ class Membership:
             for task in list(self._tasks.values()):
                 task.apply_lease_state()
 
-    def _send(self, method: str, target: str, fields: Json | None = None) -> None:
+    def _send(
+        self, method: str, target: str, fields: Json | None = None, timeout: float | None = None
+    ) -> None:
         body = None if fields is None else {"session_id": str(self._lease.session_id), **fields}
         with self._lease.numbers.allocate_id() as request_id:
-            self._lease.send(Request(method, target, body, request_id=request_id))
+            self._lease.send(Request(method, target, body, request_id=request_id), timeout)
 
     def _send_join(self) -> None:
         target, fields = build_target("group-workers", self._config.path), self._config.join_fields
@@ -277,12 +279,23 @@ class Membership:
         self._changed.notify_all()
 
     def _report_failure(self, task: ShardTask, message: str) -> None:
+        fields = {**_encode_grant(task), "message": _sanitize_failure(message)}
         with contextlib.suppress(LockcellError):  # A handler that keeps failing is reported again.
+            if not self._send_report("shard-failures", fields):
+                task.reschedule_report()
+
+    def _send_report(self, route: str, fields: Json) -> bool:
+        """Return whether the cell has answered within one attempt timeout.
+
+        It refuses reports while its disks are exhausted, which must delay no handler and no release for long.
+        """
+        try:
             self._send(
-                "POST",
-                build_target("shard-failures", self._config.path),
-                {**_encode_grant(task), "message": _sanitize_failure(message)},
+                "POST", build_target(route, self._config.path), fields, self._transport.attempt_timeout
             )
+        except (UnavailableError, OutcomeUnknownError):
+            return False
+        return True
 
     def _run_requests(self) -> None:
         """Send the request to leave, and the releases and the results of preparations in batches.
@@ -311,16 +324,28 @@ class Membership:
             if batch:
                 self._send_releases(batch)
             if preparations:
-                target = build_target("shard-preparations", self._config.path)
-                self._send_until_answered(
-                    "POST", target, {"preparations": list(map(_encode_preparation, preparations))}
-                )
+                self._send_preparations(preparations)
             for task in self._unstarted_tasks.copy().values():
                 if not has_work():
                     self._start_task(task)
             if is_idle and self._is_stopped:
                 with contextlib.suppress(LockcellError):
                     self._read_grants()
+
+    def _send_preparations(self, batch: list[PreparationTask]) -> None:
+        """Without an answer, queue those again that the cell still awaits."""
+        try:
+            if self._send_report(
+                "shard-preparations", {"preparations": list(map(_encode_preparation, batch))}
+            ):
+                return
+        except LockcellError as error:
+            logger.warning("the report of preparations in group %r failed: %s", self._config.path, error)
+            self.stop()
+        with self._changed:
+            self._unsent_preparations.extend(
+                item for item in batch if self._preparations.get(item.index) is item
+            )
 
     def _send_releases(self, batch: list[ShardTask]) -> None:
         target = build_target("shard-releases", self._config.path)

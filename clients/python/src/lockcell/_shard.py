@@ -146,8 +146,9 @@ class ShardTask:
             with self._changed:
                 if self._changed.wait_for(lambda: preparation.is_done or self._is_revoked, timeout):
                     return preparation
+            self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
             steps.report_failure(self, f"not prepared within the prepare timeout of {steps.prepare_timeout}s")
-            timeout = _REPORT_INTERVAL_SECONDS
+            timeout = max(0.0, self._next_report_at - read_clock())
 
     def schedule_report(self) -> bool:
         """Return whether a failure is to be reported now. If so, the next report follows an interval."""
@@ -155,6 +156,10 @@ class ShardTask:
         if is_due:
             self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
         return is_due
+
+    def reschedule_report(self) -> None:
+        """Follows a report that got no answer."""
+        self._next_report_at = read_clock() + draw_retry_delay()
 
     def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
         if self.schedule_report():
