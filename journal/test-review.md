@@ -207,8 +207,7 @@ The tester `auditor`, a model, wrote none of these changes, and read every chang
 | `TestConnectionsWaitWhileTheGatewayIsBehind` | It follows the product's limit without TLS, which rose from 4 to 32 for each loop |
 | Drill checker: isolated workers, aborted shard tasks | New exemptions for a worker that cannot reach the majority, and for the lifetimes of a group with one change |
 
-After this review, the first test got an exact bound for each case (4, 7 and 11 dials), and the third requires half of the segments again. The
-additional dials are the cost of finding a serving replica behind a load balancer.
+That table and the next describe `f967e96`. [The last section](#the-relaxed-assertions-now) has their present state.
 
 | The tests of flow control and admission that had been relaxed | Against `3a6293b` | Against the test before its relaxation |
 |---|---|---|
@@ -265,3 +264,33 @@ They end with a harness error on a correct build. Each adapted copy shows its bu
 | cli-24 | It reads every line of `watch --count 1`, which now prints the whole revision |
 | operator-7 | It kills the replica after `storage failed`, because no segment is renamed to `.dropped` any more |
 | guards-8 | Its principal has no limit of 50 claims, and its groups have 999,000 shards, because quotas now refuse the original ones |
+
+## The relaxed assertions now
+
+These changes had no second reader. The tests of the load balancer and of full disks are newer than `3a6293b`. The status push,
+the recovery, the stall, the rounds and the killed primaries were relaxed before that release, so they are compared with their first versions.
+
+| Restored | Assertion |
+|---|---|
+| `TestConnectionsWaitWhileTheGatewayIsBehind` | Exactly 4 connections for each loop with TLS, which no test had checked since the limits were split. Exactly 32 without. Neither follows the product's constant |
+| Recovery with little CPU | 24 s after a restart too. Twelve seeds took 21-24 s |
+| Stall of 1.7 s | `TestStallBelowTwoSecondsAfterACommitExtendsNoLease` accepts no extension, in 300 seeds. With its election, the stall takes 1.93 s. The case of an idle cell still accepts one, because its outage counts from an earlier commit |
+| `TestReclaimedLogOfAnUnconvertedDirectoryHasOnlySegments` | Half of the segments |
+| groups-4 | One bad shard, and three |
+| Drill checker: a waiter that was isolated | Any isolation, however short, had exempted its takeover. The bound now starts again when the isolation ends. `TestIsolationOfAWaiterOnlyPostponesTheTakeoverBound` failed before |
+| Drill checker: the session of an isolated worker | The exemption stays, because a correct cell expires such a session. `TestShortIsolationExcusesNoLostSession` limits it. An isolation also restarts the time for which a shard may be unowned |
+| Drill checker: aborted shard tasks | No check was lost: a group with one change had no lifetimes in `3a6293b` either. Only the report's count of shards changed. `TestReportsTwoOwnersOfAShardOfAnAbortedGroup` is new |
+
+The product no longer meets the following assertions. Each is an expected failure, beside a bound of the present behavior.
+
+| Former assertion | ID | Now | Reason |
+|---|---|---|---|
+| At most 6 dials behind a long accept queue | relaxed-bounds | 11 | A client cannot tell that queue from paused replicas behind a load balancer |
+| 4 connections for each loop without TLS | relaxed-bounds | 32 | With 4, a reconnect storm put sessions in jeopardy |
+| A worker follows a wiped cell | relaxed-bounds | It stays away until its restart | It cannot tell that cell from an unrelated one |
+| A new primary's role reaches 2,000 clients in 1 s | relaxed-bounds | 3 s; the test had allowed 4 | A faster push filled the primary's link |
+| The primary has under 90 rounds for a backup's paced reads | relaxed-bounds | Under 180; 109-126 were measured | It answers its peers at once |
+| Under 4,000 results while acquires are refused | storage-3 | 9,006 | No delete or cancellation may be refused yet |
+| A p99 of 100 ms under kills at 13,000 packets a second | known-4 | No failed operation and no jeopardy | The links are full |
+
+Still weaker: the test of the storage quota ignores `slow_*`, which a busy machine causes, and that of groups-5 has one crash and a rewritten status.

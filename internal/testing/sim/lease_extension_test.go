@@ -38,6 +38,29 @@ func TestExtensionGrowsWithTheOutage(t *testing.T) {
 	}
 }
 
+// An outage counts from the last commit. In an idle cell, that precedes the stall.
+func TestStallBelowTwoSecondsAfterACommitExtendsNoLease(t *testing.T) {
+	const lease, stall, tolerance = wire.DefaultSessionLease, 1700 * time.Millisecond, time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.addClientWithSession(lease)
+		crashed := s.addClientWithSession(lease)
+		crashed.crash()
+		s.runFor(lease - time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		write := s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+		s.stopWhen("the write completes", func() bool { return write.response != nil })
+		s.runFor(5 * time.Millisecond) // The backups apply it.
+		for _, backup := range hosts[1:] {
+			s.schedule(nil, stall, s.pause(&backup.process.tasks))
+		}
+		s.runFor(time.Second + stall - tolerance)
+		s.requireTrue(s.model.findSession(crashed.session.id) != nil, "the session has its whole lease")
+		s.runFor(2 * tolerance)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
+		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "no lease is extended")
+	})
+}
+
 // The clients' renewals are spread over their interval, so one session meets the outage with its least remaining time.
 func TestExtensionCoversTheReconnectsOfShortLeases(t *testing.T) {
 	const lease, clientCount = wire.MinSessionLease, 4
