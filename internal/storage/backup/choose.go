@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// ErrUnrelated means that backups have no member in common, so their terms are not comparable.
+// ErrUnrelated means that backups have no cell ID or member in common, so their terms are not comparable.
 var ErrUnrelated = errors.New("the backups are not from one cell")
 
 // ErrDisputed means that two replicas have different states at one log position, so only an operator can choose.
@@ -16,6 +16,11 @@ var ErrDisputed = errors.New("the state is disputed")
 // isRelatedTo reports whether both backups are from one cell. A member's Raft ID is random, and a restore replaces it.
 func (s Summary) isRelatedTo(other Summary) bool {
 	return slices.ContainsFunc(s.voterIDs, func(raftID uint64) bool { return slices.Contains(other.voterIDs, raftID) })
+}
+
+// hasCellIDOf reports whether both lineages begin with the same cell ID. A file of version 1 has no lineage.
+func (s Summary) hasCellIDOf(other Summary) bool {
+	return len(s.lineageIDs) > 0 && len(other.lineageIDs) > 0 && s.lineageIDs[0] == other.lineageIDs[0]
 }
 
 // compareLogs orders related backups as an election orders logs. A longer log of an earlier term is that of a
@@ -29,7 +34,7 @@ func compareLogs(a, b Summary) int {
 func ChooseMostCurrent(summaries []Summary) (int, error) {
 	chosen := slices.MaxFunc(summaries, func(a, b Summary) int { return cmp.Or(compareLogs(a, b), cmp.Compare(a.Checksum, b.Checksum)) })
 	for _, summary := range summaries {
-		if !summary.isRelatedTo(chosen) {
+		if !summary.isRelatedTo(chosen) && !summary.hasCellIDOf(chosen) {
 			return 0, fmt.Errorf("%w: those with revisions %d and %d have no member in common", ErrUnrelated, summary.Revision, chosen.Revision)
 		}
 		if compareLogs(summary, chosen) == 0 && summary.stateChecksum != chosen.stateChecksum {

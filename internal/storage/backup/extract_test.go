@@ -104,3 +104,16 @@ func TestExtractWarnsOfAGapBetweenTheStateAndTheLog(t *testing.T) {
 	}))
 	require.Contains(t, warning, "lacks the writes of log indexes 8 to 20")
 }
+
+func TestBackupsOfOneCellNeedNoVoterInCommon(t *testing.T) {
+	older := Summary{LogTerm: 1, LogIndex: 9, Checksum: "older", voterIDs: []uint64{10}, lineageIDs: []uint64{1, 10}}
+	newer := Summary{LogTerm: 2, LogIndex: 8, Checksum: "newer", voterIDs: []uint64{20}, lineageIDs: []uint64{1, 10}}
+	index, err := ChooseMostCurrent([]Summary{older, newer})
+	require.NoError(t, err)
+	require.Equal(t, 1, index)
+	for name, lineageIDs := range map[string][]uint64{"restored copy": {2, 20, 10, 1}, "file of version 1": nil} {
+		newer.lineageIDs = lineageIDs
+		_, err = ChooseMostCurrent([]Summary{older, newer})
+		require.ErrorIs(t, err, ErrUnrelated, name)
+	}
+}
