@@ -213,6 +213,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [commands-4: `import --atomic --prune` failed beside ephemeral heartbeats](bug-commands-4-prune-beside-ephemeral-writes.md)
 - [commands-5: a changed `configmap/..data` stopped `mirror` at every start](bug-commands-5-changed-data-link.md)
 - [commands-6: the repeat of an empty `put --request-id` denied its effect](bug-commands-6-repeated-empty-put.md)
+- [comparer-1: keyed rejections beyond a user's bound are not final (open)](bug-comparer-1-excess-rejections-are-not-final.md)
 - [`election.Run` stopped after an expiry](bug-connectors-1-election-stops.md)
 - [connectors-2: a power loss removed the mirror's link](bug-connectors-2-mirror-link-after-power-loss.md)
 - [connectors-3: a closed standard error killed `lock`](bug-connectors-3-lock-broken-pipe.md)
@@ -352,6 +353,9 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [An overloaded `wait_ms` acquire removed an earlier queue position](bug-lead-overloaded-wait-removes-position.md)
 - [Refused handshakes bypassed the dial budget](bug-lead-refused-handshakes-bypass-the-dial-budget.md)
 - [ledger-1: Python clients with TLS and little CPU lose sessions after an outage](bug-ledger-1-python-dials-with-little-cpu.md)
+- [libraries-1, libraries-3: a refused report blocked a worker's retries, releases and drain](bug-libraries-1-refused-reports-block-workers.md)
+- [libraries-2: after COMMAND has survived the lease's SIGTERM, `shards run` replaces its exit code (open)](bug-libraries-2-stale-missed-deadline.md)
+- [libraries-4: a write lost its guard when the client replaced its internal session](bug-libraries-4-retry-drops-the-file-guard.md)
 - [A load balancer that selected a paused replica blocked the Go client for 15 s](bug-load-balancer-selects-paused-replica.md)
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
 - [Clients of a surviving minority dialed the dead majority twice a second](bug-majority-loss-dial-rate.md)
@@ -413,7 +417,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
 - [reports-9: after an outage, the crash backoff applied to the wrong workers](bug-reports-9-outage-hides-a-restart.md)
 - [reserve-1: requests within the allowances stopped a cell with small disks](bug-reserve-1-allowances-stop-a-small-cell.md)
-- [reviewer-1: `rm -r` stops a cell whose space for deletions another program has taken (open)](bug-reviewer-1-deletions-fill-the-disks.md)
+- [reviewer-1: `rm -r` stops a cell whose space for deletions another program has taken (narrowed, open)](bug-reviewer-1-deletions-fill-the-disks.md)
 - [runbooks-1: grants to queued waiters stopped a full cell for good](bug-runbooks-1-grants-to-waiters-fill-the-disks.md)
 - [runbooks-2: one worker's join and close stopped a full cell for good](bug-runbooks-2-shard-grants-fill-the-disks.md)
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)
@@ -441,11 +445,15 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [tenants-8: a burst of events closed the HTTP/2 connections of watchers that were reading](bug-tenants-8-http2-watch-eviction.md)
 - [tenants-9: `quota show` and `status` omitted the shards of groups](bug-tenants-9-shards-in-quota-reports.md)
 - [An error named the wrong JSON type](bug-transcripts-lead-wrong-json-type-in-an-error.md)
+- [upgrades-1: the steps for `no_intact_state` started no scrub beside a gateway-only member](bug-upgrades-1-backup-skips-the-damaged-voter.md)
+- [upgrades-2: the removal of the last voter of an earlier release started the upgrade too early](bug-upgrades-2-removal-starts-the-upgrade-early.md)
+- [upgrades-3: `backup restore` refused the extracts of one cell's survivors](bug-upgrades-3-survivors-appear-unrelated.md)
 - [volumes-1: refused writes on exhausted disks starved the renewals](bug-volumes-1-refused-writes-starve-renewals.md)
 - [votes-1: a late vote behind large writes blocked the first commit](bug-votes-1-late-vote-blocks-the-first-commit.md)
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)
+- [windows-1: writes that timed out lengthened the primary's queue, and starved the renewals](bug-windows-1-expired-writes-starve-renewals.md)
 - [workers-1: one bad worker took the recovered shards of a group out of service](bug-workers-1-bad-worker-blames-recovered-shards.md)
 - [workers-2: after staggered crashes, one new worker got 13 times its share](bug-workers-2-staggered-crashes-lose-shares.md)
 - [workers-3: `mirror` did not start on its directory without read or search permission](bug-workers-3-mirror-cannot-open-its-directory.md)

@@ -15,7 +15,8 @@ the voter has answered a round that followed the primary's first commit.
 
 **Not fixed.** Such an acknowledgement counts until that heartbeat. No result depends on it, because another replica must first confirm the state checksum.
 Ignoring acknowledgements until the first heartbeat reply was rejected: it would change the first commit of every election.
-With such a clock, a forgotten history with a later election still has the higher term.
+With such a clock, a forgotten history with a later election still has the higher term, and the newer primary sets its own data aside.
+`TestForgottenHistoryWithALaterElectionReplacesNoNewerHistory` is the expected failure for that.
 
 **Test.** `TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict` and
 `TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement` in `internal/core/consensus`.

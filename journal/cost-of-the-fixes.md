@@ -21,6 +21,8 @@ Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time wi
 | | `8e39a77` | 3 of 3 | 24, 21, 62 | 12.1 | 4.80, 4.77, 4.83 |
 | `misbehavior` | `3a6293b` | 2 of 3 | 30,441, 8,258, 39,027 | 77.9 | 4.09, 3.90, 3.91 |
 | | `8e39a77` | 3 of 3 | 3,076, 3,043, 3,090 | 12.2 | 4.34, 4.22, 4.56 |
+| | `3a6293b`, again | 0 of 3 | 18,350, 50,627, 15,335 | 89.8 | 4.04, 3.87, 4.05 |
+| | `5e34fff` | 3 of 3 | 3,045, 3,054, 3,045 | 10.3 | 4.33, 4.33, 4.38 |
 | `placement` | `3a6293b` | 3 of 3 | 29, 21, 25 | | 4.14, 3.90, 3.87 |
 | | `dd60deb` | 3 of 3 | 27, 28, 22 | | 4.21, 4.14, 4.18 |
 
@@ -28,4 +30,5 @@ Full-size `majority-loss` passed three of three runs at `8293eb9`, as did `3a629
 
 `rookline` ran again at `72fb83b`, and all six runs passed. The p99 was 11.3, 10.0 and 11.0 ms, against 15.2, 10.5 and 9.9. The cell used 3.83, 3.70 and 3.71 cores,
 against 3.55, 3.38 and 3.40, which is 9% more. That was not traced to a fix.
+At `a82cca1`, all six runs passed with a p99 of 10.0, 9.6 and 9.5 ms against 12.2, 9.4 and 11.2, and 7% more CPU.
 `reconnect-storm` ran again at `c45ce9d`, with no session in jeopardy. Its p99 was 68, 78 and 61 ms against 87, 85 and 78, with 6% more CPU.

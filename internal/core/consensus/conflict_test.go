@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // newBackup returns a node in term 3 whose log is truncated at index 10 of term 2. Its entries 11 and 12
@@ -125,4 +126,22 @@ func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *t
 	})
 	current.advanceTime(time.Second)
 	require.ErrorIs(t, returning.StopReason(), ErrLogConflict)
+}
+
+// The wall clock is behind, and the forgotten history has had a later election, so its term is the higher one.
+func TestForgottenHistoryWithALaterElectionReplacesNoNewerHistory(t *testing.T) {
+	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten.advanceTime(4 * time.Second)
+	forgotten.primary.isPaused = true
+	forgotten.advanceTime(4 * time.Second)
+	returning := forgotten.primary
+	index := slices.Index(forgotten.replicas, returning)
+	current.replicas[index].isPaused = true
+	current.advanceTime(8 * time.Second)
+	primary := current.primary
+	require.Greater(t, returning.Term(), primary.Term())
+
+	current.replicas[index], returning.cell, returning.inbox = returning, current, nil
+	current.advanceTime(5 * time.Second)
+	knownissue.ExpectFailure(t, "known-17 (slow wall clock)", primary.StopReason() == nil)
 }

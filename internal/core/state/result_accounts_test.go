@@ -97,6 +97,7 @@ func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
 	responses, last := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "first"}, requests...)), len(requests)-1
 	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
 	require.Equal(t, wire.Code_OVERLOADED, responses[last].GetError().GetCode())
+	knownissue.ExpectFailure(t, "comparer-1", h.countKeys(kindResultQueue) >= len(requests))
 	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
 	h.expireResultsAfter(25 * time.Hour)
 	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
