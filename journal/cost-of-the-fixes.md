@@ -19,6 +19,8 @@ Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time wi
 |---|---|---|---|---|---|
 | `deployment` | `3a6293b` | 3 of 3 | 20, 21, 19 | 12.1 | 4.69, 4.62, 4.35 |
 | | `8e39a77` | 3 of 3 | 24, 21, 62 | 12.1 | 4.80, 4.77, 4.83 |
+| | `3a6293b`, again | 3 of 3 | 26, 20, 20 | 12.2 | 4.93, 4.74, 4.63 |
+| | `8175ca3` | 3 of 3 | 20, 20, 22 | 12.2 | 5.11, 4.95, 4.80 |
 | `misbehavior` | `3a6293b` | 2 of 3 | 30,441, 8,258, 39,027 | 77.9 | 4.09, 3.90, 3.91 |
 | | `8e39a77` | 3 of 3 | 3,076, 3,043, 3,090 | 12.2 | 4.34, 4.22, 4.56 |
 | | `3a6293b`, again | 0 of 3 | 18,350, 50,627, 15,335 | 89.8 | 4.04, 3.87, 4.05 |

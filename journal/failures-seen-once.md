@@ -9,4 +9,4 @@ None of them left its output. These attempts ran on a shared 8-core machine with
 | Silent exits of the poller's tests with `-race` | 400 runs of the remaining test that changes `GOMAXPROCS`, and 48 s of a program that only changes it during collections | Not reproduced |
 | `TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled/ext4` | 25 runs | Not reproduced |
 | [100,000 connections](hundred-thousand-connections.md) | The test was read. Its full size was not run, because it needs the whole machine | Its first check fails for one session in jeopardy, which fits the recorded stall and election. Not proven |
-| [The heap in `soak`](soak-heap-growth.md) | Not run again: it takes 20 minutes and several cores | The likely cause is still unproven |
+| [The heap in `soak`](soak-heap-growth.md) | One full run at `e99b5b1`, with the failing seed and a load average of 8 to 42 | Not reproduced. The heap grew by 19% and resident memory by 5%, within the limits |

@@ -44,6 +44,9 @@ func (c *tableCursor) loadBlock(blockNumber int) (err error) {
 	start, end := c.blocks.getTableOffset(blockNumber), c.blocks.getTableOffset(blockNumber+1)
 	c.blockNumber, c.blockOffset = blockNumber, c.table.RecordsOffset+start
 	c.remaining, err = c.table.file.readBytes(extent{c.blockOffset, end - start}, &c.block)
+	if err != nil {
+		c.blockNumber = -1 // The next seek must not decode the previous content of c.block.
+	}
 	return err
 }
 
@@ -79,7 +82,7 @@ func (c *tableCursor) isKeyInOrder(previousKey []byte) bool {
 }
 
 // mergingCursor visits the newest record of each key in some tables of one partition, deletions included.
-// It is unusable after an error.
+// After an error, only seek and reset may be called.
 type mergingCursor struct {
 	// inputs are ordered from the oldest table to the newest.
 	inputs []tableCursor

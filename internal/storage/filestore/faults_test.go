@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -189,4 +190,31 @@ func TestFlushThatCannotReadEarlierRecordsLosesNothing(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Greater(t, survivedCount, 20)
+}
+
+// The range deletion reads the partition again after its first read has failed.
+func TestOneFailedReadOfARangeDeletionIsNoDamage(t *testing.T) {
+	const keyCount, deletedCount = 4000, 10
+	for failedReadNumber := range 4 {
+		disk := disktest.NewFS()
+		fs := &fixedSpaceFS{disk, vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}}
+		f := newFixture(t, newOptions(fs), 1)
+		writeValues(t, f.Store, keyCount, 1, 200)
+		fs.usage.AvailBytes = 8 << 10
+		readCount := 0
+		disk.SetHook(func(operation disktest.Operation) error {
+			if operation.IsWrite || !strings.HasSuffix(operation.Path, dataFileSuffix) {
+				return nil
+			}
+			if readCount++; readCount == failedReadNumber+1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := f.appendWrites(func(writer kv.Writer) { writer.DeleteRange(formatKey(0), formatKey(3*deletedCount)) })
+		disk.SetHook(nil)
+		require.NoError(t, err, "read %d", failedReadNumber)
+		require.Greater(t, readCount, failedReadNumber)
+		require.EqualValues(t, keyCount-deletedCount, f.current.Load().partitions[0].KeyCount)
+	}
 }
