@@ -360,6 +360,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
 - [Clients of a surviving minority dialed the dead majority twice a second](bug-majority-loss-dial-rate.md)
 - [migrations-1: one failed read during a range deletion set intact data aside](bug-migrations-1-failed-read-looks-like-damage.md)
+- [migrations-2: `member remove` of the only intact voter caused a storm of elections](bug-migrations-2-removal-of-the-only-intact-voter.md)
 - [A new primary published a member directory without the other members' addresses](bug-new-primary-drops-addresses.md)
 - [`"conditions": null` made a transaction unconditional](bug-null-conditions.md)
 - [operator-1: a second restore lowered or repeated sequencers](bug-operator-1-restore-lowers-sequencers.md)

@@ -63,6 +63,12 @@ func (c *Core) findIntactBackup() uint64 {
 	return c.FindReplicatingBackup(func(raftID uint64) bool { return c.primary.scrubByDamagedID[raftID] == 0 })
 }
 
+// removesOnlyIntactVoter reports whether request removes this primary while only damaged voters could succeed it.
+func (c *Core) removesOnlyIntactVoter(request *wire.Administer) bool {
+	return request.Action == wire.Administer_REMOVE_MEMBER && request.Name == c.options.Name && c.damage.cause == nil &&
+		c.findIntactBackup() == 0 && c.FindReplicatingBackup(func(uint64) bool { return true }) != 0
+}
+
 // SetConnectionCount reports the number of client connections, by which candidates are ranked. A damaged replica
 // ranks last until it has caught up: it cannot transfer the role before that, so two of them could win in turn.
 func (c *Core) SetConnectionCount(connectionCount uint32) {

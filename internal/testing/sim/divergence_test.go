@@ -244,3 +244,17 @@ func TestUnusedPermissionToDiscardBlocksNoOtherRepair(t *testing.T) {
 		s.requireTrue(hosts[2].damageFile(), "a file is damaged")
 	})
 }
+
+func TestOnlyIntactVoterIsNotRemoved(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.startHealthyCell(newSettings(2))
+		hosts := s.listHostsFromPrimary()
+		s.writeFilesFor(time.Second, hosts[0])
+		s.requireTrue(hosts[1].damageFile(), "a file is damaged")
+		hosts[1].getEngine().RequestScrub(0)
+		s.runFor(time.Second)
+		removal := s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_REMOVE_MEMBER, hosts[0].name, ""))
+		s.waitForOutcome(removal)
+		s.requireTrue(removal.response.GetError().GetCode() == wire.Code_FAILED_PRECONDITION, "the removal is refused")
+	})
+}

@@ -22,6 +22,13 @@ func TestEmptyReplicaRelaysRequestsOfTheCellsFormat(t *testing.T) {
 	})
 }
 
+func TestNewCellStartsWithTheNewestFormat(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.startHealthyCell(newSettings(3))
+		s.requireTrue(s.findPrimary().getEngine().core.Genesis().StateFormat == wire.StateFormatVersion, "the genesis has the newest format")
+	})
+}
+
 func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
 		reportFormat4 := func(message *wire.PeerMessage) bool {
