@@ -120,6 +120,9 @@ func (n *Node) Propose(data []byte) bool {
 	return true
 }
 
+// GetProposedIndex returns the index of the primary's last entry.
+func (n *Node) GetProposedIndex() uint64 { return n.leadership.proposedIndex }
+
 // CountUncommitted returns the number of the primary's entries that have not committed.
 func (n *Node) CountUncommitted() uint64 {
 	if n.leadership.proposedIndex == n.progress.commitIndex {

@@ -75,6 +75,10 @@ type Core struct {
 	startedAt        time.Duration
 	contact          primaryContact
 	extension        proposedExtension
+	// needsClockBaseline is set from the admission until the next heartbeat.
+	needsClockBaseline bool
+	// statusSendTimes holds the times of the latest statuses, at their sequence modulo its length.
+	statusSendTimes [256]time.Duration
 	// primary is nil unless this replica is the primary.
 	primary *primary
 }
@@ -89,8 +93,10 @@ func (c *Core) Advance(now time.Duration) {
 // Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
 func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	if message.CommandBatch == nil && message.ReadIndexRequest == nil && message.ChecksumReport == nil {
-		c.Node.Step(peer, message)
-		c.recordAdmission()
+		wasAdmissionCommitted := c.IsAdmissionCommitted()
+		if c.Node.Step(peer, message); !wasAdmissionCommitted && c.IsAdmissionCommitted() {
+			c.recordAdmission(message.Status)
+		}
 	}
 	c.updateRole()
 	if message.CellId != c.CellID() {
@@ -134,7 +140,7 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 		c.Node.FinishApply(batch)
 	}
 	c.updateRole()
-	c.recordService(output.Position.LeaseClock)
+	c.recordService(output.StampTerm)
 	c.position = output.Position
 	c.checksums.record(output.Position.Index, output.Checksums)
 	c.holdPublication(Publication{Output: output})
@@ -267,8 +273,11 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
 		reply.SupportedStateFormat = state.FormatVersion
 		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
-	} else if message.Status != nil && c.servedAt != 0 {
-		message.Status.OutageNs = int64(c.now - c.servedAt)
+	} else if status := message.Status; status != nil {
+		c.statusSendTimes[status.Sequence%uint64(len(c.statusSendTimes))] = c.now
+		if c.servedAt != 0 {
+			status.OutageNs = int64(max(c.now-c.servedAt, 1))
+		}
 	}
 	e.Effects.Send(peer, message)
 }

@@ -90,20 +90,33 @@ func (c *Core) detectOutage() {
 }
 
 // recordReportedOutage lets a replica that wins an election before its admission tell a failover from an outage.
-// The status counts as sent at this replica's start, so that its delay cannot shorten the outage. A sender with
-// a more current log is ignored: it may count an extension that this replica lacks.
+// A sender with a more current log is ignored: it may count an extension that this replica lacks.
 func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
-	if status.OutageNs > 0 && c.IsPossibleSupporter(status) {
-		c.reportedServedAt = max(c.reportedServedAt, c.startedAt-time.Duration(status.OutageNs))
+	if c.IsPossibleSupporter(status) {
+		c.reportedServedAt = max(c.reportedServedAt, c.getReportedServiceTime(status))
 	}
 }
 
+// getReportedServiceTime returns a lower bound of the sender's servedAt, or 0. status must echo this start's nonce.
+// It counts as sent at the time of the status that it echoes, so that its delay cannot shorten the outage.
+func (c *Core) getReportedServiceTime(status *wire.PeerStatus) time.Duration {
+	if status.GetOutageNs() <= 0 {
+		return 0
+	}
+	sentAt := c.startedAt
+	if capacity := uint64(len(c.statusSendTimes)); c.StatusSequence()-status.EchoSequence < capacity {
+		sentAt = c.statusSendTimes[status.EchoSequence%capacity]
+	}
+	return max(0, sentAt-time.Duration(status.OutageNs))
+}
+
 // recordService is called when entries are applied, which happens at least every idleStampInterval
-// while the cell serves and has sessions.
-func (c *Core) recordService(leaseClock time.Duration) {
+// while the cell serves and has sessions. Only a stamp of the current term proves service, because a primary's first
+// stamp carries any extension that it owes. Earlier entries can commit while that extension is only pending.
+func (c *Core) recordService(stampTerm uint64) {
 	c.detectOutage()
 	switch {
-	case !c.IsCaughtUp() || c.Primary() == "" || leaseClock <= c.position.LeaseClock:
+	case !c.IsCaughtUp() || c.Primary() == "" || stampTerm != c.Term():
 	case c.primary != nil:
 		c.recordPrimaryService()
 	case c.contact.provenAt != 0:
@@ -166,22 +179,21 @@ func (c *Core) recordCommits() {
 	l.recordedCommitIndex = c.CommitIndex()
 }
 
-// recordAdmission counts the commit of this start's admission entry as service. The replica can become
-// the primary before it applies another entry, and must not take its own restart for an outage. The report
-// of that commit can have waited in a socket throughout an outage, so it proves only service since the start.
-func (c *Core) recordAdmission() {
-	if c.servedAt == 0 && c.IsAdmissionCommitted() {
-		c.servedAt = c.startedAt
+// recordAdmission adopts the time of service from answer, the status of the primary that has admitted this start.
+// The replica can become the primary before it applies a stamp, and must not take its own restart for an outage.
+// The admission itself proves no service: it can commit while the primary's extension is only pending.
+func (c *Core) recordAdmission(answer *wire.PeerStatus) {
+	if c.servedAt == 0 {
+		c.servedAt, c.needsClockBaseline = c.getReportedServiceTime(answer), true
 	}
 }
 
 // recordPrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
-// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile. The advance from
-// the stored state to the first heartbeat does not count: it includes the time before this start.
+// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile. The advance up to
+// the first heartbeat after the admission does not count: it includes time before servedAt.
 func (c *Core) recordPrimaryLeaseClock(leaseClock time.Duration) {
-	isBaselineKnown := c.servedAt != 0 && (c.servedAt != c.startedAt || c.primaryLeaseClock != 0)
-	if advance := leaseClock - c.getLeaseClock(); advance > 0 && isBaselineKnown {
+	if advance := leaseClock - c.getLeaseClock(); advance > 0 && c.servedAt != 0 && !c.needsClockBaseline {
 		c.servedAt = min(c.now, c.servedAt+advance)
 	}
-	c.primaryLeaseClock = max(c.primaryLeaseClock, leaseClock)
+	c.primaryLeaseClock, c.needsClockBaseline = max(c.primaryLeaseClock, leaseClock), false
 }

@@ -134,7 +134,7 @@ func (c *Core) proposeEntry() bool {
 		p.pacer.recordSlice(c.now, c.CommitIndex()+c.CountUncommitted())
 	}
 	if p.clock.extendLeases {
-		c.extension = proposedExtension{term: p.term, index: c.CommitIndex() + c.CountUncommitted(), servedAt: c.now}
+		c.extension = proposedExtension{term: p.term, index: c.GetProposedIndex(), servedAt: c.now}
 	}
 	p.clock.recordStamp(c.now, advance, c.position.Index)
 	return true

@@ -49,6 +49,8 @@ type Output struct {
 	// Checksums holds Position.Checksum after each entry.
 	Checksums []uint64
 	Position  Position
+	// StampTerm is the term of the last entry that advanced the lease clock or extended the leases, or 0.
+	StampTerm uint64
 	// Rules are those at Position.
 	Rules *Rules
 }
@@ -188,6 +190,9 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	}
 	if body.ExtendLeases {
 		m.extendLeases(time.Duration(body.OutageMs) * time.Millisecond)
+	}
+	if body.ExtendLeases || body.ClockAdvanceNs > 0 {
+		output.StampTerm = m.header.Term
 	}
 	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
 	m.work.done, m.work.defersLargeSteps = 0, body.DefersDueWork && m.header.Format != oldestFormatVersion

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The outage begins just before the crashed client's lease ends, where an extension delays the expiry most.
@@ -292,5 +295,126 @@ func TestExtensionThatSurvivesAnElectionIsNotRepeated(t *testing.T) {
 		s.requireTrue(s.model.findSession(crashed.session.id) != nil, "the session has been extended")
 		s.runFor(2 * time.Second)
 		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
+	})
+}
+
+// The first commit after the outage includes a stamp from before it. The primary crashes before a backup has its extension.
+func TestStampOfAnEarlierTermHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary := hosts[0]
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		resumeCommits := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil)
+		s.runFor(200 * time.Millisecond) // A stamp is replicated.
+		resumeMessages := s.dropMessages(isAnyMessage, nil)
+		s.runFor(outage)
+		resumeCommits()
+		releaseAcknowledgements := s.holdMessages(selectRaftTypes(raftpb.MsgAppResp), nil, primary)
+		resumeCandidates := s.restrictCandidates(primary)
+		resumeMessages()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		s.runFor(40 * time.Millisecond)
+		s.dropMessages(carriesExtension, primary)
+		releaseAcknowledgements()
+		s.runFor(200 * time.Millisecond)
+		primary.kill()
+		resumeCandidates()
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
+
+// The first primary after the outage admits a voter, and crashes before a backup has its extension.
+func TestAdmissionBeforeTheExtensionHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, successor, admitted := hosts[0], hosts[1], hosts[2]
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		for _, h := range hosts {
+			h.kill()
+		}
+		s.runFor(outage)
+		releaseAcknowledgements := s.holdMessages(selectRaftTypes(raftpb.MsgAppResp), nil, primary)
+		resumeCandidates := s.restrictCandidates(primary)
+		primary.start()
+		successor.start()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		core := primary.getEngine().core
+		s.runFor(20 * time.Millisecond)
+		uncommittedCount := core.CountUncommitted()
+		admitted.start()
+		s.stopWhen("the admission is proposed", func() bool { return core.CountUncommitted() > uncommittedCount })
+		resumeAppends := s.dropMessages(carriesExtension, primary)
+		releaseAcknowledgements()
+		s.stopWhen("the voter is admitted", admitted.getEngine().core.IsAdmissionCommitted)
+		primary.kill()
+		resumeAppends()
+		resumeCandidates()
+		s.restrictCandidates(successor)
+		s.runFor(300 * time.Millisecond)
+		primary.start()
+		s.stopWhen("the successor wins", successor.isPrimary)
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
+
+// The voter is cut off from its start until just before the failover, which it wins before it has applied a stamp.
+func TestFailoverAfterALateAdmissionExtendsNoLease(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, restarted := hosts[0], hosts[1]
+		s.addClientWithSession(wire.DefaultSessionLease)
+		resumeRequests := s.dropMessages(isAnyMessage, restarted)
+		resumeAnswers := s.dropMessages(isAnyMessage, nil, restarted)
+		restarted.kill()
+		restarted.start()
+		s.runFor(5 * time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		resumeRequests()
+		resumeAnswers()
+		core, primaryCore := restarted.getEngine().core, primary.getEngine().core
+		s.stopWhen("the restarted voter has the whole log", func() bool {
+			return core.IsRecoveryDurable() && core.CommitIndex() == primaryCore.CommitIndex()+primaryCore.CountUncommitted()
+		})
+		s.dropMessages(selectRaftTypes(raftpb.MsgPreVote, raftpb.MsgVote), hosts[2])
+		primary.kill()
+		s.stopWhen("the restarted voter wins", restarted.isPrimary)
+		s.writeFile(restarted)
+		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "no entry has extended the leases")
+	})
+}
+
+// The first primary after the outage crashes when the backups have applied its extension, before a heartbeat proves its contact.
+func TestAppliedExtensionIsNotRepeated(t *testing.T) {
+	const outage = 3 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary := hosts[0]
+		s.addClientWithSession(wire.DefaultSessionLease)
+		s.runFor(time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		resumeMessages := s.dropMessages(isAnyMessage, nil)
+		s.runFor(outage)
+		resumeHeartbeats := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, primary)
+		resumeCandidates := s.restrictCandidates(primary)
+		resumeMessages()
+		s.stopWhen("the leases are extended", func() bool { return s.result.Coverage[stateLeasesExtended] > extensionCount })
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		s.runFor(20 * time.Millisecond)
+		primary.kill()
+		resumeHeartbeats()
+		resumeCandidates()
+		s.runFor(outage)
+		knownissue.ExpectFailure(t, "timelines-4", s.result.Coverage[stateLeasesExtended] == extensionCount+1)
+	})
+}
+
+func carriesExtension(message *wire.PeerMessage) bool {
+	return slices.ContainsFunc(message.Raft.GetEntries(), func(entry *wire.RaftEntry) bool {
+		var body wire.Entry
+		return body.UnmarshalVT(consensus.GetPayload(&raftpb.Entry{Data: entry.Data})) == nil && body.ExtendLeases
 	})
 }
