@@ -167,7 +167,7 @@ func (c *Core) Flush() {
 		c.continueAdministration()
 	}
 	c.Node.Flush()
-	if c.Primary() == "" {
+	if c.Primary() == "" || c.contact.probeTerm != c.Term() {
 		c.startContactProbe()
 	}
 	c.maybeRecordCounterOffset()

@@ -119,8 +119,15 @@ func (c *Core) recordService(stampTerm uint64) {
 	case !c.IsCaughtUp() || c.Primary() == "" || stampTerm != c.Term():
 	case c.primary != nil:
 		c.recordPrimaryService()
-	case c.contact.provenAt != 0:
-		c.servedAt = max(c.servedAt, min(c.now, c.contact.provenAt+maxClockLead))
+	default:
+		c.contact.stampTerm, c.contact.stampAppliedAt = stampTerm, c.now
+		c.recordBackupService()
+	}
+}
+
+func (c *Core) recordBackupService() {
+	if contact := &c.contact; contact.provenAt != 0 && contact.stampTerm == c.Term() {
+		c.servedAt = max(c.servedAt, min(contact.stampAppliedAt, contact.provenAt+maxClockLead))
 	}
 }
 
@@ -153,18 +160,26 @@ func (c *Core) discardReplacedExtension() {
 // primaryContact bounds the age of the primary's messages, which can have waited in a socket throughout an outage.
 // A heartbeat that matches an entry above probeIndex proves that the primary ran after probedAt.
 type primaryContact struct {
-	probeIndex         uint64
-	probedAt, provenAt time.Duration
+	probeIndex, probeTerm, provenTerm uint64
+	probedAt, provenAt                time.Duration
+	// stampTerm and stampAppliedAt describe the last stamp that was applied in its own term.
+	stampTerm      uint64
+	stampAppliedAt time.Duration
 }
 
 func (c *Core) startContactProbe() {
-	c.contact.probeIndex, c.contact.probedAt = c.log.LastIndex(), c.now
+	c.contact.probeIndex, c.contact.probeTerm, c.contact.probedAt = c.log.LastIndex(), c.Term(), c.now
 }
 
 func (c *Core) recordPrimaryContact(matchIndex uint64) {
 	if matchIndex > c.contact.probeIndex {
 		c.contact.provenAt = c.contact.probedAt
 		c.startContactProbe()
+		// The first stamp of a term can be applied before the first proof. A later proof can follow an outage.
+		if c.contact.provenTerm != c.Term() {
+			c.contact.provenTerm = c.Term()
+			c.recordBackupService()
+		}
 	}
 }
 

@@ -388,28 +388,38 @@ func TestFailoverAfterALateAdmissionExtendsNoLease(t *testing.T) {
 	})
 }
 
-// The first primary after the outage crashes when the backups have applied its extension, before a heartbeat proves its contact.
+// The backups apply the extension before a heartbeat has proven their contact to the primary, which crashes before its next stamp.
 func TestAppliedExtensionIsNotRepeated(t *testing.T) {
 	const outage = 3 * time.Second
-	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
-		primary := hosts[0]
-		s.addClientWithSession(wire.DefaultSessionLease)
-		s.runFor(time.Second)
-		extensionCount := s.result.Coverage[stateLeasesExtended]
-		resumeMessages := s.dropMessages(isAnyMessage, nil)
-		s.runFor(outage)
-		resumeHeartbeats := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, primary)
-		resumeCandidates := s.restrictCandidates(primary)
-		resumeMessages()
-		s.stopWhen("the leases are extended", func() bool { return s.result.Coverage[stateLeasesExtended] > extensionCount })
-		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
-		s.runFor(20 * time.Millisecond)
-		primary.kill()
-		resumeHeartbeats()
-		resumeCandidates()
-		s.runFor(outage)
-		knownissue.ExpectFailure(t, "timelines-4", s.result.Coverage[stateLeasesExtended] == extensionCount+1)
-	})
+	for name, isContactProven := range map[string]bool{"a heartbeat follows": true, "no heartbeat follows": false} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+				primary := hosts[0]
+				s.addClientWithSession(wire.DefaultSessionLease)
+				s.runFor(time.Second)
+				extensionCount := s.result.Coverage[stateLeasesExtended]
+				resumeMessages := s.dropMessages(isAnyMessage, nil)
+				s.runFor(outage)
+				resumeHeartbeats := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, primary)
+				resumeCandidates := s.restrictCandidates(primary)
+				resumeMessages()
+				s.stopWhen("the leases are extended", func() bool { return s.result.Coverage[stateLeasesExtended] > extensionCount })
+				s.runFor(20 * time.Millisecond)
+				if isContactProven {
+					resumeHeartbeats()
+					s.runFor(20 * time.Millisecond)
+				}
+				primary.kill()
+				resumeCandidates()
+				s.runFor(outage)
+				if isExtendedOnce := s.result.Coverage[stateLeasesExtended] == extensionCount+1; isContactProven {
+					s.requireTrue(isExtendedOnce, "one entry has extended the leases")
+				} else {
+					knownissue.ExpectFailure(t, "timelines-4", isExtendedOnce)
+				}
+			})
+		})
+	}
 }
 
 func carriesExtension(message *wire.PeerMessage) bool {
