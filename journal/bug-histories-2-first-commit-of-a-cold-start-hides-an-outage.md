@@ -8,4 +8,4 @@
 
 **Fix.** Only a stamp of the current term counts as service.
 
-**Test.** `TestStampOfAnEarlierTermHidesNoOutage` in the simulation has the same cause, without the cold start.
+**Test.** `TestStampOfAnEarlierTermHidesNoOutage` in the simulation has the same cause, without the cold start. The tester's script lost 11 of 26 sessions before, and 0 of 25 afterwards.

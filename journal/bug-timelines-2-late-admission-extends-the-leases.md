@@ -9,4 +9,4 @@
 **Fix.** A replica keeps the times of its last 256 statuses. A peer's status counts as sent at the time of the status that it echoes, which no delay in a socket can raise.
 Taking the later of the own and the reported time would not have helped, because reports were dated at the start too.
 
-**Test.** `TestFailoverAfterALateAdmissionExtendsNoLease` in the simulation, and the tester's script.
+**Test.** `TestFailoverAfterALateAdmissionExtendsNoLease` in the simulation. When the restarted voter won in the tester's script, 3 of 4 failovers extended the leases before, and 0 of 4 afterwards.
