@@ -316,6 +316,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [handovers-2: a resize or a new worker just after a shared outage moves most shards (open)](bug-handovers-2-resize-after-an-outage.md)
 - [handovers-3: a shard is granted to a successor whose access rule was just removed](bug-handovers-3-successor-outlives-its-rule.md)
 - [histories-1: a first heartbeat that waited in a socket hid an outage](bug-histories-1-delayed-first-heartbeat-hides-an-outage.md)
+- [histories-2: the first commit of a cold start hid the outage](bug-histories-2-first-commit-of-a-cold-start-hides-an-outage.md)
 - [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
 - [Dials of dead machines used up short leases](bug-history-2-dead-machines-block-dials.md)
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
@@ -446,6 +447,10 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [tenants-7: a waiter whose rule was removed was not told so](bug-tenants-7-waiter-is-not-told-of-its-denial.md)
 - [tenants-8: a burst of events closed the HTTP/2 connections of watchers that were reading](bug-tenants-8-http2-watch-eviction.md)
 - [tenants-9: `quota show` and `status` omitted the shards of groups](bug-tenants-9-shards-in-quota-reports.md)
+- [timelines-1: an admission that committed before the extension hid an outage](bug-timelines-1-admission-hides-an-outage.md)
+- [timelines-2: a failover after a late admission extended every lease](bug-timelines-2-late-admission-extends-the-leases.md)
+- [timelines-3: a stamp from before an outage hid that outage](bug-timelines-3-earlier-stamp-hides-an-outage.md)
+- [timelines-4: one outage was compensated twice](bug-timelines-4-outage-is-compensated-twice.md)
 - [An error named the wrong JSON type](bug-transcripts-lead-wrong-json-type-in-an-error.md)
 - [upgrades-1: the steps for `no_intact_state` started no scrub beside a gateway-only member](bug-upgrades-1-backup-skips-the-damaged-voter.md)
 - [upgrades-2: the removal of the last voter of an earlier release started the upgrade too early](bug-upgrades-2-removal-starts-the-upgrade-early.md)
