@@ -176,6 +176,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [balancers-2: a new connection during a certificate renewal ended Python calls](bug-balancers-2-python-dial-during-a-certificate-renewal.md)
 - [ballots-1: a fence stopped a connected, verified majority](bug-ballots-1-fence-stops-a-verified-majority.md)
 - [ballots-2: a reboot erased a fence, and a truthful confirmation lost a write](bug-ballots-2-reboot-erases-fences.md)
+- [chronicles-1: a short restart of a majority extends every session by a full lease (open)](bug-chronicles-1-majority-restart-extends-leases.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
 - [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
 - [cli-3: `import` replaced a live ephemeral file](bug-cli-3-import-replaces-ephemeral.md)
@@ -361,7 +362,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
 - [Clients of a surviving minority dialed the dead majority twice a second](bug-majority-loss-dial-rate.md)
 - [migrations-1: one failed read during a range deletion set intact data aside](bug-migrations-1-failed-read-looks-like-damage.md)
-- [migrations-2: `member remove` of the only intact voter caused a storm of elections](bug-migrations-2-removal-of-the-only-intact-voter.md)
+- [migrations-2, overlaps-1, overlaps-2: `member remove` of the only intact voter caused a storm of elections](bug-migrations-2-removal-of-the-only-intact-voter.md)
 - [A new primary published a member directory without the other members' addresses](bug-new-primary-drops-addresses.md)
 - [`"conditions": null` made a transaction unconditional](bug-null-conditions.md)
 - [operator-1: a second restore lowered or repeated sequencers](bug-operator-1-restore-lowers-sequencers.md)

@@ -1,4 +1,4 @@
-# migrations-2: `member remove` of the only intact voter caused a storm of elections
+# migrations-2, overlaps-1, overlaps-2: `member remove` of the only intact voter caused a storm of elections
 
 **Who found it.** The tester `migrations`, from a lead of the tester `upgrades`.
 
@@ -6,9 +6,15 @@
 
 **Cause.** The primary counted the damaged voter as healthy and transferred its role to it. That voter transferred it back, and the gateway resent the request.
 
-**Fix.** An intact primary refuses its own removal while only damaged voters could succeed it.
+**Fix.** For an operator's request, an intact primary chooses only among intact successors, and refuses if there is none.
 
-**Test.** `TestOnlyIntactVoterIsNotRemoved` in the simulation.
+The first fix only refused. The tester `overlaps` showed that the role still went to a damaged voter with fewer connections than an intact one,
+and that the refusal then gave a false reason (overlaps-2).
+
+That tester also removed a stopped voter from a cell whose other voters were damaged (overlaps-1), which a sentence of the first fix had ruled out.
+The cell cannot know that a stopped voter is intact, and a dead one must be removable, so that sentence was withdrawn. The removed voter keeps its data.
+
+**Test.** `TestOnlyIntactVoterIsNotRemoved` and `TestRemovedPrimaryTransfersToAnIntactVoter` in the simulation.
 
 The same tester read the change of the simulation's log checker for [upgrades-2](bug-upgrades-2-removal-starts-the-upgrade-early.md). It had lost an incidental check of
 a new cell's format, which `TestNewCellStartsWithTheNewestFormat` now makes.

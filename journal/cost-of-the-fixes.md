@@ -33,4 +33,5 @@ Full-size `majority-loss` passed three of three runs at `8293eb9`, as did `3a629
 `rookline` ran again at `72fb83b`, and all six runs passed. The p99 was 11.3, 10.0 and 11.0 ms, against 15.2, 10.5 and 9.9. The cell used 3.83, 3.70 and 3.71 cores,
 against 3.55, 3.38 and 3.40, which is 9% more. That was not traced to a fix.
 At `a82cca1`, all six runs passed with a p99 of 10.0, 9.6 and 9.5 ms against 12.2, 9.4 and 11.2, and 7% more CPU.
+At `b5f41f7` they passed with 11.0, 10.8 and 11.3 ms against 11.0, 9.5 and 9.9, and 9% more CPU. The longest takeover was 12.0 s against 12.1.
 `reconnect-storm` ran again at `c45ce9d`, with no session in jeopardy. Its p99 was 68, 78 and 61 ms against 87, 85 and 78, with 6% more CPU.

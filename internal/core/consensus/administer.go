@@ -7,12 +7,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Administration is an operator's request in progress on the primary.
 type Administration struct {
 	Request *wire.Administer
+	// IsAvoidedSuccessor may be nil. It excludes voters from the choice of a successor that Request does not name.
+	IsAvoidedSuccessor func(raftID uint64) bool
 	// sawMember distinguishes a finished removal from a misspelled name.
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
@@ -58,14 +61,14 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 		if n.progress.term > request.Term {
 			return true, nil
 		}
-		return n.transferTo(n.chooseSuccessor())
+		return n.transferToAnySuccessor(operation)
 	case member == nil && request.Action == wire.Administer_REMOVE_MEMBER && operation.sawMember:
 		return !n.configuration.isJoint(), nil
 	case member == nil:
 		return true, wire.NewError(wire.Code_NOT_FOUND, "the cell has no member %q", request.Name)
 	}
 	operation.sawMember = true
-	return n.administerMember(request, member)
+	return n.administerMember(operation, member)
 }
 
 // knowsHealthAfter reports whether each voter has answered a later round than round or has timed out.
@@ -92,10 +95,11 @@ func (n *Node) knowsBacklogsAt(instant time.Duration) bool {
 	}) == 0
 }
 
-func (n *Node) administerMember(request *wire.Administer, member *wire.Member) (bool, *wire.Error) {
+func (n *Node) administerMember(operation *Administration, member *wire.Member) (bool, *wire.Error) {
+	request := operation.Request
 	switch request.Action {
 	case wire.Administer_REMOVE_MEMBER:
-		return n.removeMember(member)
+		return n.removeMember(operation, member)
 	case wire.Administer_REPLACE_MEMBER:
 		if member.PeerAddress == request.PeerAddress {
 			return true, nil
@@ -104,7 +108,7 @@ func (n *Node) administerMember(request *wire.Administer, member *wire.Member) (
 			return true, failure
 		}
 		if member.Name == n.options.Name {
-			return n.transferTo(n.chooseSuccessor())
+			return n.transferToAnySuccessor(operation)
 		}
 		return n.setMemberAddress(member, request.PeerAddress)
 	case wire.Administer_TRANSFER_PRIMARY:
@@ -148,7 +152,7 @@ func (n *Node) setMemberAddress(member *wire.Member, address string) (bool, *wir
 	return false, nil
 }
 
-func (n *Node) removeMember(member *wire.Member) (bool, *wire.Error) {
+func (n *Node) removeMember(operation *Administration, member *wire.Member) (bool, *wire.Error) {
 	remaining := slices.DeleteFunc(listVoterIDs(n.configuration.membership), func(raftID uint64) bool { return raftID == member.VoterId })
 	if healthyCount := countPresent(remaining, n.isDependable); healthyCount <= len(remaining)/2 {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
@@ -156,7 +160,7 @@ func (n *Node) removeMember(member *wire.Member) (bool, *wire.Error) {
 	}
 	if member.Name == n.options.Name {
 		// The gateway resends the request to the successor.
-		return n.transferTo(n.chooseSuccessor())
+		return n.transferToAnySuccessor(operation)
 	}
 	if n.canChangeConfiguration() && !n.configuration.isJoint() {
 		n.proposeConfiguration(n.listMembersExcept(member.Name),
@@ -172,6 +176,16 @@ func (n *Node) checkStop(member *wire.Member) *wire.Error {
 			member.Name, countPresent(voters[0], remains), len(voters[0]))
 	}
 	return nil
+}
+
+func (n *Node) transferToAnySuccessor(operation *Administration) (bool, *wire.Error) {
+	successor := n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
+		return operation.IsAvoidedSuccessor == nil || !operation.IsAvoidedSuccessor(raftID)
+	})
+	if successor == 0 && n.CanTransfer() {
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must have an intact state, and every other healthy voter is damaged")
+	}
+	return n.transferTo(successor)
 }
 
 func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {

@@ -25,16 +25,11 @@ func (c *Core) Administer(request *wire.Administer, done func(*wire.Response)) {
 		return
 	}
 	c.primary.operations = append(c.primary.operations,
-		&operation{consensus.Administration{Request: request}, c.now + router.CallTimeout, done})
+		&operation{consensus.Administration{Request: request, IsAvoidedSuccessor: c.wouldReturnRole}, c.now + router.CallTimeout, done})
 }
 
 func (c *Core) continueAdministration() {
 	c.primary.operations = slices.DeleteFunc(c.primary.operations, func(pending *operation) bool {
-		if c.removesOnlyIntactVoter(pending.Request) {
-			pending.done(wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION,
-				"removing %q would leave no healthy voter with an intact state", pending.Request.Name))
-			return true
-		}
 		switch done, failure := c.Node.Administer(&pending.Administration); {
 		case failure != nil:
 			pending.done(&wire.Response{Error: failure})

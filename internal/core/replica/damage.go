@@ -63,10 +63,9 @@ func (c *Core) findIntactBackup() uint64 {
 	return c.FindReplicatingBackup(func(raftID uint64) bool { return c.primary.scrubByDamagedID[raftID] == 0 })
 }
 
-// removesOnlyIntactVoter reports whether request removes this primary while only damaged voters could succeed it.
-func (c *Core) removesOnlyIntactVoter(request *wire.Administer) bool {
-	return request.Action == wire.Administer_REMOVE_MEMBER && request.Name == c.options.Name && c.damage.cause == nil &&
-		c.findIntactBackup() == 0 && c.FindReplicatingBackup(func(uint64) bool { return true }) != 0
+// wouldReturnRole reports whether the backup raftID is damaged while this primary is intact.
+func (c *Core) wouldReturnRole(raftID uint64) bool {
+	return c.damage.cause == nil && c.primary.scrubByDamagedID[raftID] != 0
 }
 
 // SetConnectionCount reports the number of client connections, by which candidates are ranked. A damaged replica

@@ -258,3 +258,18 @@ func TestOnlyIntactVoterIsNotRemoved(t *testing.T) {
 		s.requireTrue(removal.response.GetError().GetCode() == wire.Code_FAILED_PRECONDITION, "the removal is refused")
 	})
 }
+
+// The stopped voter keeps the damaged one from repairing itself.
+func TestRemovedPrimaryTransfersToAnIntactVoter(t *testing.T) {
+	runScript(t, newSettings(4), func(s *simulation, hosts []*host) {
+		hosts[3].kill()
+		s.writeFilesFor(time.Second, hosts[0])
+		s.requireTrue(hosts[1].damageFile(), "a file is damaged")
+		hosts[1].getEngine().RequestScrub(0)
+		s.runFor(time.Second)
+		term := hosts[0].getEngine().core.Term()
+		s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_REMOVE_MEMBER, hosts[0].name, ""))
+		s.stopAtNextTransition("became primary")
+		s.requireTrue(hosts[2].isPrimary() && hosts[2].getEngine().core.Term() == term+1, "the intact voter is the next primary")
+	})
+}

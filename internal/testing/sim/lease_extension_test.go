@@ -428,3 +428,20 @@ func carriesExtension(message *wire.PeerMessage) bool {
 		return body.UnmarshalVT(consensus.GetPayload(&raftpb.Entry{Data: entry.Data})) == nil && body.ExtendLeases
 	})
 }
+
+func TestShortRestartOfAMajorityExtendsNoLease(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		s.addClientWithSession(wire.DefaultSessionLease)
+		s.runFor(time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		for _, backup := range hosts[2:] {
+			backup.kill()
+		}
+		for _, backup := range hosts[2:] {
+			backup.start()
+		}
+		s.runFor(1500 * time.Millisecond)
+		s.requireTrue(s.isHealthy(), "the outage is shorter than 2 s")
+		knownissue.ExpectFailure(t, "chronicles-1", s.result.Coverage[stateLeasesExtended] == extensionCount)
+	})
+}
