@@ -177,6 +177,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [ballots-1: a fence stopped a connected, verified majority](bug-ballots-1-fence-stops-a-verified-majority.md)
 - [ballots-2: a reboot erased a fence, and a truthful confirmation lost a write](bug-ballots-2-reboot-erases-fences.md)
 - [chronicles-1: a short restart of a majority extends every session by a full lease (open)](bug-chronicles-1-majority-restart-extends-leases.md)
+- [chronicles-2: `status` does not say why a member of an earlier release stays a learner (open)](bug-chronicles-2-earlier-release-waits-silently.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
 - [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
 - [cli-3: `import` replaced a live ephemeral file](bug-cli-3-import-replaces-ephemeral.md)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestEmptyReplicaRelaysRequestsOfTheCellsFormat(t *testing.T) {
@@ -52,5 +55,22 @@ func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format == wire.StateFormat5 })
 		s.runFor(time.Second)
 		s.requireTrue(removed.machine.Position().Format < wire.StateFormat5, "the removed voter applies no upgrade")
+	})
+}
+
+func TestStatusNamesAMemberThatCannotReadTheCellsFormat(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.dropMessages(func(message *wire.PeerMessage) bool {
+			if message.Status != nil {
+				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			if message.HeartbeatReply != nil {
+				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			return false
+		}, hosts[1])
+		s.runFor(3 * time.Second)
+		conditions := s.findPrimary().getEngine().core.Status().Conditions
+		knownissue.ExpectFailure(t, "chronicles-2", strings.Contains(fmt.Sprint(conditions), "format"))
 	})
 }
