@@ -31,6 +31,7 @@ Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time wi
 Full-size `majority-loss` passed three of three runs at `8293eb9`, as did `3a6293b`. Every waiting worker was served 2.1-2.6 s after the cell's return, against 2.1-2.4 s.
 At `47c5d3c`, **the first of three runs failed for both commits**: 173 healthy sessions were lost, and 27 with `3a6293b`. In those two runs the generator's lag had a p99
 of 6.7 and 4.9 s, against 2.5-3.1 s in the others, and the cell used 1.2 and 2.4 of about 26 busy cores. That points to the load generator; it is not proven.
+Five more runs of each at `5cb33d3`, to diagnose it, all passed. The generator used 18-21 cores, and saturated the machine at its peak in nine of them.
 
 `rookline` ran again at `72fb83b`, and all six runs passed. The p99 was 11.3, 10.0 and 11.0 ms, against 15.2, 10.5 and 9.9. The cell used 3.83, 3.70 and 3.71 cores,
 against 3.55, 3.38 and 3.40, which is 9% more. That was not traced to a fix.

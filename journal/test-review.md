@@ -267,7 +267,7 @@ They end with a harness error on a correct build. Each adapted copy shows its bu
 
 ## The relaxed assertions now
 
-These changes had no second reader. The tests of the load balancer and of full disks are newer than `3a6293b`. The status push,
+The tester `examiner` read these changes, and found none less strict than before. The tests of the load balancer and of full disks are newer than `3a6293b`. The status push,
 the recovery, the stall, the rounds and the killed primaries were relaxed before that release, so they are compared with their first versions.
 
 | Restored | Assertion |
@@ -281,7 +281,7 @@ the recovery, the stall, the rounds and the killed primaries were relaxed before
 | Drill checker: the session of an isolated worker | The exemption stays, because a correct cell expires such a session. `TestShortIsolationExcusesNoLostSession` limits it. An isolation also restarts the time for which a shard may be unowned |
 | Drill checker: aborted shard tasks | No check was lost: a group with one change had no lifetimes in `3a6293b` either. Only the report's count of shards changed. `TestReportsTwoOwnersOfAShardOfAnAbortedGroup` is new |
 
-The product no longer meets the following assertions. Each is an expected failure, beside a bound of the present behavior.
+The product no longer meets the following assertions. Each is an expected failure, and all but that of storage-3 have a bound of the present behavior.
 
 | Former assertion | ID | Now | Reason |
 |---|---|---|---|
@@ -294,3 +294,4 @@ The product no longer meets the following assertions. Each is an expected failur
 | A p99 of 100 ms under kills at 13,000 packets a second | known-4 | No failed operation and no jeopardy | The links are full |
 
 Still weaker: the test of the storage quota ignores `slow_*`, which a busy machine causes, and that of groups-5 has one crash and a rewritten status.
+The simulation allows a shard in its backoff up to 68 s without an owner, where `3a6293b` allowed 8.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The backups notice the resignation only after a long silence, and the diverged replica has the longest log.
@@ -271,5 +272,20 @@ func TestRemovedPrimaryTransfersToAnIntactVoter(t *testing.T) {
 		s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_REMOVE_MEMBER, hosts[0].name, ""))
 		s.stopAtNextTransition("became primary")
 		s.requireTrue(hosts[2].isPrimary() && hosts[2].getEngine().core.Term() == term+1, "the intact voter is the next primary")
+	})
+}
+
+func TestNamedTransferToADamagedVoterIsRefused(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.startHealthyCell(newSettings(2))
+		hosts := s.listHostsFromPrimary()
+		s.writeFilesFor(time.Second, hosts[0])
+		s.requireTrue(hosts[1].damageFile(), "a file is damaged")
+		hosts[1].getEngine().RequestScrub(0)
+		s.runFor(time.Second)
+		term := hosts[0].getEngine().core.Term()
+		s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, hosts[1].name, ""))
+		s.runFor(time.Second)
+		knownissue.ExpectFailure(t, "examiner-1", hosts[0].getEngine().core.Term() == term)
 	})
 }
