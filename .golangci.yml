@@ -38,7 +38,7 @@ linters:
       rules:
         core-has-no-io:
           # The exception maps anonymous memory.
-          files: ["**/internal/core/**", "!**/core/state/table_memory_linux.go", "!$test"]
+          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/table_memory_linux.go", "!$test"]
           deny:
             - {pkg: os, desc: the driver performs all I/O}
             - {pkg: net, desc: the driver performs all I/O}
@@ -54,18 +54,18 @@ linters:
             - {pkg: github.com/rookline/lockcell/internal/storage/filestore, desc: the driver performs all I/O}
             - {pkg: github.com/rookline/lockcell/internal/storage/pebblestore, desc: the driver performs all I/O}
         core-has-one-goroutine:
-          files: ["**/internal/core/**", "!**/core/state/*", "!**/core/replica/recorded_log.go", "!$test"]
+          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/*", "!**/core/replica/recorded_log.go", "!$test"]
           deny:
             - {pkg: sync, desc: one loop owns the node}
             - {pkg: context, desc: one loop owns the node}
             - {pkg: golang.org/x/sync, desc: one loop owns the node}
         below-the-server:
-          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "!$test"]
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "**/internal/clientcore/**", "!$test"]
           deny:
             - {pkg: github.com/rookline/lockcell/client, desc: dependencies point downward}
             - {pkg: github.com/rookline/lockcell/internal/server, desc: dependencies point downward}
         below-the-commands:
-          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "**/internal/server/**", "!$test"]
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "**/internal/clientcore/**", "**/internal/server/**", "!$test"]
           deny:
             - {pkg: github.com/rookline/lockcell/internal/cli, desc: dependencies point downward}
             - {pkg: github.com/rookline/lockcell/internal/drill, desc: dependencies point downward}
@@ -107,7 +107,7 @@ linters:
     generated: strict
     rules:
       - linters: [forbidigo]
-        path-except: internal/core/
+        path-except: internal/(client)?core/
         text: time is an input
       - linters: [forbidigo]
         path: _test\.go

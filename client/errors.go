@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 

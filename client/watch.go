@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client/internal/driver"
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 

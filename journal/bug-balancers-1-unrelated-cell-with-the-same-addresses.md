@@ -13,5 +13,5 @@ cell with one voter, nor two cells that advertise the same private addresses, wh
 
 **Cost.** clients-4 is open again: clients need a restart after a restore of or by 3a6293b.
 
-**Test.** `TestClientRejectsAnUnrelatedCellThatAdvertisesTheSameAddresses` in `internal/core/clientcore`, and
+**Test.** `TestClientRejectsAnUnrelatedCellThatAdvertisesTheSameAddresses` in `internal/clientcore`, and
 `test_equal_advertised_addresses_do_not_make_a_successor` in Python, have all three cases.

@@ -13,4 +13,4 @@ owners and the lost write of goclient-7. The [restart](../docs/discovery.md#one-
 **Failed attempt.** ec63ba8 followed a cell that advertised the addresses of a majority of the known voters. That sent writes to an
 unrelated cell ([balancers-1](bug-balancers-1-unrelated-cell-with-the-same-addresses.md)), and was removed.
 
-**Test.** `TestClientFollowsTheRestoreOfACellThatReportsNoLineage` in `internal/core/clientcore` is the expected failure.
+**Test.** `TestClientFollowsTheRestoreOfACellThatReportsNoLineage` in `internal/clientcore` is the expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** A client that was refused for a long time connects up to a quarter of its lease after the cause has ended, instead of about 0.6 s.
 
-**Test.** `TestRefusedHandshakesCountAgainstTheDialBudget` in `internal/core/clientcore`.
+**Test.** `TestRefusedHandshakesCountAgainstTheDialBudget` in `internal/clientcore`.

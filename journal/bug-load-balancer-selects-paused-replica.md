@@ -22,5 +22,5 @@ If it cannot reach those, or may not follow them because it lacks TLS, every pac
 the cell then receives what it would from a crashed client, whose locks it must free. No change of the client or the cell can keep that session.
 
 **Test.** `TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain` in `client/internal/driver`, and
-`TestClientsBypassAStickyLoadBalancerAtAdvertisedAddresses` in `internal/core/clientcore`.
+`TestClientsBypassAStickyLoadBalancerAtAdvertisedAddresses` in `internal/clientcore`.
 `TestSessionsSurviveAPausedReplicaBehindAStickyLoadBalancer` is the expected failure.

@@ -28,6 +28,6 @@ address. So does a client that lists aliases of only some voters.
 **Limits.** A load balancer that always selects the same replica for a client still hides the others. A spare endpoint's gateway that answers probes
 and reports a primary, but completes no request, is not replaced, because all gateways of an overloaded cell do that.
 
-**Test.** `load_balancer_test.go` in `internal/core/clientcore` combines addresses, faults, leases and earlier outages.
+**Test.** `load_balancer_test.go` in `internal/clientcore` combines addresses, faults, leases and earlier outages.
 Behind haproxy, a pause of one backup 3 s after an outage expired 50 of 240 Go sessions before the fix, and none in three runs with it.
 The Python client, which hedges each renewal on another connection, lost none of 50.

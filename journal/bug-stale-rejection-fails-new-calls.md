@@ -18,5 +18,5 @@ first, it gets `ErrNotExecuted`, whose message names the refusals.
 like a paused one, so refused clients would add handshakes exactly when the gateways are overloaded. The client could prefer the endpoints that have
 refused it, but would then never reach one that accepts it. The delay gives no wrong answer.
 
-**Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/core/clientcore`. `TestPausedReplicaDelaysNoRejection` is the expected failure, and
+**Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/clientcore`. `TestPausedReplicaDelaysNoRejection` is the expected failure, and
 bounds the delay beside one paused replica at half of the lease.

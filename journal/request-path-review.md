@@ -1,6 +1,6 @@
 # Review of the rewritten request path
 
-A model that wrote none of the code read `core/gateway`, `server/frontend`, `network/poller`, `network/transport`, `core/clientcore` and
+A model that wrote none of the code read `core/gateway`, `server/frontend`, `network/poller`, `network/transport`, `clientcore` and
 the client's driver, and compared connection handling, batches, pacing and backups with 6bbbd85. Each test below failed before its fix.
 
 | Fault | Cause | Test |

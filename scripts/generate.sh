@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/protocol/wire from api/*.proto. Requires protoc (Debian: protobuf-compiler).
+# Regenerates wire, logwire and peerwire in internal/protocol from api/*.proto. Requires protoc (Debian: protobuf-compiler).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 module=$(go list -m)
@@ -9,3 +9,5 @@ protoc --proto_path=api \
   --go_out=. --go_opt=module="$module" \
   --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+unmarshal_unsafe+size \
   api/*.proto
+# The generated decoders have a local variable named wire, which would shadow the imported package.
+sed --in-place --regexp-extended 's/\bwire(\.[A-Z]| ")/clientwire\1/' internal/protocol/{log,peer}wire/*_vtproto.pb.go

@@ -18,7 +18,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/rawclient"
 )

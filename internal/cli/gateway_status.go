@@ -3,7 +3,7 @@ package cli
 import (
 	"slices"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/health"
 )

@@ -8,6 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/server/latency"
@@ -68,7 +69,7 @@ func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
 
 // initializeCell forms a cell and waits until this replica is ready in it.
 func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
-	proposal := &wire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
+	proposal := &peerwire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
 	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))
 	proposal.Floor = cmp.Or(proposal.Floor, proposal.TimeUnixUs)
 	var response *wire.Response

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ func (s *server) getCellTraffic(request *wire.GetTraffic) *wire.Response {
 	if len(status.Members) == 0 {
 		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q does not know the members: %s", status.Name, status.Problem)
 	}
-	query := &wire.TrafficExchange{Id: rand.Uint64(), CellId: status.CellId, Request: request}
+	query := &peerwire.TrafficExchange{Id: rand.Uint64(), CellId: status.CellId, Request: request}
 	replies := make(chan memberTraffic, len(missingNames))
 	s.trafficReplies.Store(query.Id, replies)
 	defer s.trafficReplies.Delete(query.Id)
@@ -65,14 +66,14 @@ func (s *server) sleep(duration time.Duration) {
 	}
 }
 
-func (s *server) sendTrafficExchange(peer string, exchange *wire.TrafficExchange) {
+func (s *server) sendTrafficExchange(peer string, exchange *peerwire.TrafficExchange) {
 	s.inbox.Put(node.Func(func(*node.Node) {
-		nodeEffects{s}.Send(peer, &wire.PeerMessage{Traffic: exchange})
+		nodeEffects{s}.Send(peer, &peerwire.PeerMessage{Traffic: exchange})
 	}))
 }
 
 // receiveTrafficExchange blocks for the duration of a requested sample.
-func (s *server) receiveTrafficExchange(peer string, exchange *wire.TrafficExchange) {
+func (s *server) receiveTrafficExchange(peer string, exchange *peerwire.TrafficExchange) {
 	if exchange.CellId != callNode(s, (*node.Node).CellID) {
 		return
 	}
@@ -81,7 +82,7 @@ func (s *server) receiveTrafficExchange(peer string, exchange *wire.TrafficExcha
 		if failure == nil {
 			// A row can be among the busiest of the cell without being so on any member.
 			report := sample.BuildReport(2*wire.MaxTrafficRows, request.OrderByBytes)
-			s.sendTrafficExchange(peer, &wire.TrafficExchange{Id: exchange.Id, CellId: exchange.CellId, Report: report})
+			s.sendTrafficExchange(peer, &peerwire.TrafficExchange{Id: exchange.Id, CellId: exchange.CellId, Report: report})
 		}
 		return
 	}

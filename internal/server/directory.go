@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ type directoryExchange struct {
 	own *wire.MemberAddresses
 	// current holds an immutable directory, or nil before the first. Only the node loop replaces it.
 	current atomic.Pointer[wire.MemberDirectory]
-	send    func(peer string, message *wire.PeerMessage)
+	send    func(peer string, message *peerwire.PeerMessage)
 }
 
 func (s *server) newDirectoryExchange(ports *listeners) *directoryExchange {
@@ -73,8 +74,8 @@ func (d *directoryExchange) advertise(n *node.Node) {
 	switch {
 	case core == nil || core.Primary() == "" || core.IsStale():
 	case !core.IsPrimary():
-		advertisement := &wire.Advertisement{Member: d.own, DirectoryChecksum: d.current.Load().GetChecksum()}
-		d.sendMessage(n, core.Primary(), &wire.PeerMessage{Advertisement: advertisement, MemberDirectory: d.current.Load()})
+		advertisement := &peerwire.Advertisement{Member: d.own, DirectoryChecksum: d.current.Load().GetChecksum()}
+		d.sendMessage(n, core.Primary(), &peerwire.PeerMessage{Advertisement: advertisement, MemberDirectory: d.current.Load()})
 	case d.current.Load() != nil || len(core.Membership().GetMembers()) == 1:
 		// A primary without a directory waits for that of another member, because its own would lack all their addresses.
 		d.rebuild(n, d.own)
@@ -82,7 +83,7 @@ func (d *directoryExchange) advertise(n *node.Node) {
 }
 
 // receive handles a message that has an advertisement or a directory.
-func (d *directoryExchange) receive(n *node.Node, peer string, message *wire.PeerMessage) {
+func (d *directoryExchange) receive(n *node.Node, peer string, message *peerwire.PeerMessage) {
 	core, advertisement := n.Core(), message.Advertisement
 	switch {
 	case core == nil || message.CellId != core.CellID():
@@ -94,7 +95,7 @@ func (d *directoryExchange) receive(n *node.Node, peer string, message *wire.Pee
 	case !d.isListed(advertisement.Member):
 		d.rebuild(n, advertisement.Member)
 	case advertisement.DirectoryChecksum != d.current.Load().GetChecksum():
-		d.sendMessage(n, peer, &wire.PeerMessage{MemberDirectory: d.current.Load()})
+		d.sendMessage(n, peer, &peerwire.PeerMessage{MemberDirectory: d.current.Load()})
 	}
 }
 
@@ -119,7 +120,7 @@ func (d *directoryExchange) rebuild(n *node.Node, advertised *wire.MemberAddress
 	d.publish(n, next)
 	for _, member := range next.Members {
 		if member.Name != d.own.Name {
-			d.sendMessage(n, member.Name, &wire.PeerMessage{MemberDirectory: next})
+			d.sendMessage(n, member.Name, &peerwire.PeerMessage{MemberDirectory: next})
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (d *directoryExchange) publish(n *node.Node, directory *wire.MemberDirector
 }
 
 // sendMessage sets FromId because a replica that predates these messages still records it as the sender's Raft ID.
-func (d *directoryExchange) sendMessage(n *node.Node, peer string, message *wire.PeerMessage) {
+func (d *directoryExchange) sendMessage(n *node.Node, peer string, message *peerwire.PeerMessage) {
 	message.CellId, message.FromId = n.Core().CellID(), n.Core().RaftID()
 	d.send(peer, message)
 }

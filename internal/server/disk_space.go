@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -31,7 +32,7 @@ type spaceMonitor struct {
 	unmeasuredBytes uint64
 	// bufferedBytes is the size of the unflushed state when its growth was last counted.
 	bufferedBytes uint64
-	pressure      wire.DiskPressure
+	pressure      logwire.DiskPressure
 }
 
 // startSpaceMonitor must run before the log writer.
@@ -47,7 +48,7 @@ func (e *engine) publishSpace(space datadir.Space) {
 		e.space.pressure = pressure
 		e.postToCore(func(core *replica.Core) { core.SetDiskPressure(pressure) })
 	}
-	if e.space.pressure != wire.DiskPressure_DISK_PRESSURE_NONE && space.IsFilledBy(e.directory.EstimateRequiredBytes(state.HistoryKinds)) {
+	if e.space.pressure != logwire.DiskPressure_DISK_PRESSURE_NONE && space.IsFilledBy(e.directory.EstimateRequiredBytes(state.HistoryKinds)) {
 		e.postToCore((*replica.Core).ReportOversizedHistories)
 	}
 }
@@ -112,7 +113,7 @@ func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
 func (e *engine) runCompactor() {
 	for delay := maintenanceInterval; clock.Sleep(e.ctx, delay) == nil; {
 		startedAt, space := time.Now(), *e.space.latest.Load()
-		if e.directory.HasUnreleasedFiles() && space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES) != wire.DiskPressure_DISK_PRESSURE_NONE {
+		if e.directory.HasUnreleasedFiles() && space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES) != logwire.DiskPressure_DISK_PRESSURE_NONE {
 			e.server.machine.Load().ReleasePinnedViews()
 		}
 		e.directory.CompactState(e.ctx, space)

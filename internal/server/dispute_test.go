@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
@@ -28,9 +29,9 @@ func stopWithDispute(t *testing.T, index uint64) (*servertest.Cell, *servertest.
 	replica.Stop()
 	directory, err := datadir.Open(replica.DataDirectory, replica.Storage)
 	require.NoError(t, err)
-	identity := &wire.Identity{}
+	identity := &peerwire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
-	identity.Disputes = []*wire.Dispute{{Peer: primary.Name, FirstIndex: index, LastIndex: index}}
+	identity.Disputes = []*peerwire.Dispute{{Peer: primary.Name, FirstIndex: index, LastIndex: index}}
 	require.NoError(t, directory.SaveIdentity(wire.AppendMessage(nil, identity)))
 	require.NoError(t, directory.Close())
 	return cell, replica

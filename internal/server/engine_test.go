@@ -12,7 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -23,7 +23,7 @@ func TestEntriesAppliedDuringTheStartDoNotCountAsDurable(t *testing.T) {
 		Name: "a", Peers: map[string]string{"a": "127.0.0.1:1"}, Timing: consensus.DefaultTiming(), Environment: SystemEnvironment{},
 	}}
 	options := datadir.Options{FS: vfs.NewMem(), FlushInterval: time.Hour}
-	for flushedIndex, body := range []*wire.Entry{{Initialize: &wire.Initialize{Floor: 1000}}, {}} {
+	for flushedIndex, body := range []*logwire.Entry{{Initialize: &logwire.Initialize{Floor: 1000}}, {}} {
 		directory, err := datadir.Open("/data", options)
 		require.NoError(t, err)
 		e, err := openEngine(t.Context(), s, directory, continuity.NewFile("", "/data", s.logger), replica.Confirmations{})

@@ -9,7 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/transport"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 func (s *server) startMesh(listener net.Listener) {
@@ -21,7 +21,7 @@ func (s *server) startMesh(listener net.Listener) {
 	s.inbox.Wake, s.scheduler = s.mesh.Wake, handoff.NewScheduler(s.mesh.Wake)
 }
 
-func (s nodeEffects) Send(peer string, message *wire.PeerMessage) {
+func (s nodeEffects) Send(peer string, message *peerwire.PeerMessage) {
 	s.mesh.Send(peer, transport.ChooseLane(message), message)
 }
 
@@ -31,7 +31,7 @@ func (s nodeEffects) SetPeers(addressByName map[string]string) { s.mesh.SetPeers
 
 // HandleMessage implements transport.Handler.
 func (s *server) HandleMessage(peer string, encoded []byte) error {
-	message := &wire.PeerMessage{}
+	message := &peerwire.PeerMessage{}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
 	}

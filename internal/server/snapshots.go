@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/framing"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -67,7 +68,7 @@ func (t *snapshotTransfers) close() {
 }
 
 // SendSnapshot implements node.Workers.
-func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
+func (e *engine) SendSnapshot(peer string, header *peerwire.PeerMessage) {
 	e.workers.Go(func() {
 		err := e.sendSnapshot(peer, header)
 		if err != nil {
@@ -78,7 +79,7 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 	})
 }
 
-func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
+func (e *engine) sendSnapshot(peer string, header *peerwire.PeerMessage) error {
 	mesh := e.server.mesh
 	address := callNode(e.server, func(*node.Node) string { return mesh.GetPeerAddress(peer) })
 	connection, err := mesh.DialStream(e.ctx, peer, address)
@@ -129,7 +130,7 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
-	header := &wire.PeerMessage{}
+	header := &peerwire.PeerMessage{}
 	if err := framing.ReadMessage(connection, new(bytes.Buffer), snapshotUnitBytes, header); err != nil {
 		return err
 	}
@@ -172,7 +173,7 @@ func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReade
 }
 
 // stageSnapshot receives the state and returns it once the core has accepted it.
-func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, reader *acknowledgingReader) (*datadir.Snapshot, error) {
+func (e *engine) stageSnapshot(ctx context.Context, header *peerwire.PeerMessage, reader *acknowledgingReader) (*datadir.Snapshot, error) {
 	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
 		return nil, errSnapshotRefused
 	}

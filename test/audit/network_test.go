@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/network/transport"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -111,7 +111,7 @@ func readPreamble(source io.Reader) (transport.Preamble, error) {
 		return transport.Preamble{}, err
 	}
 	version := start[versionIndex]
-	start[versionIndex] = wire.PeerProtocolVersion
+	start[versionIndex] = peerwire.PeerProtocolVersion
 	preamble, err := transport.ReadPreamble(io.MultiReader(bytes.NewReader(start), source))
 	preamble.Version = version
 	return preamble, err

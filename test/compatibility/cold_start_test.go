@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -19,7 +20,7 @@ func markVerified(t *testing.T, dataDirectory string) {
 	t.Helper()
 	directory, err := datadir.OpenExisting(dataDirectory, datadir.Options{})
 	require.NoError(t, err)
-	identity := &wire.Identity{}
+	identity := &peerwire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
 	record := continuity.NewFile(continuity.DefaultDirectory, dataDirectory, slog.Default())
 	_, _, err = record.Load(identity.RaftId)

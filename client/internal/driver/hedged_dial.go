@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/nonblocking"

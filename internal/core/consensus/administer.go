@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -95,7 +96,7 @@ func (n *Node) knowsBacklogsAt(instant time.Duration) bool {
 	}) == 0
 }
 
-func (n *Node) administerMember(operation *Administration, member *wire.Member) (bool, *wire.Error) {
+func (n *Node) administerMember(operation *Administration, member *peerwire.Member) (bool, *wire.Error) {
 	request := operation.Request
 	switch request.Action {
 	case wire.Administer_REMOVE_MEMBER:
@@ -121,12 +122,12 @@ func (n *Node) administerMember(operation *Administration, member *wire.Member) 
 	}
 }
 
-func (n *Node) addMember(request *wire.Administer, existing *wire.Member) (bool, *wire.Error) {
+func (n *Node) addMember(request *wire.Administer, existing *peerwire.Member) (bool, *wire.Error) {
 	switch {
 	case existing == nil && len(n.configuration.membership.Members) >= maxPeerCount:
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members", maxPeerCount)
 	case existing == nil:
-		return n.setMemberAddress(&wire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
+		return n.setMemberAddress(&peerwire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
 	case existing.GatewayOnly != request.GatewayOnly:
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
 			"member %q exists with gateway-only=%t; remove it and add it again to change that", existing.Name, existing.GatewayOnly)
@@ -138,21 +139,21 @@ func (n *Node) addMember(request *wire.Administer, existing *wire.Member) (bool,
 	}
 }
 
-func (n *Node) setMemberAddress(member *wire.Member, address string) (bool, *wire.Error) {
+func (n *Node) setMemberAddress(member *peerwire.Member, address string) (bool, *wire.Error) {
 	for _, other := range n.configuration.membership.Members {
 		if other.PeerAddress == address {
 			return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "member %q already has peer address %s", other.Name, address)
 		}
 	}
 	if n.canChangeConfiguration() && !n.configuration.isJoint() {
-		n.proposeMember(&wire.Member{
+		n.proposeMember(&peerwire.Member{
 			Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId, GatewayOnly: member.GatewayOnly,
 		}, newChange(raftpb.ConfChangeUpdateNode, 0))
 	}
 	return false, nil
 }
 
-func (n *Node) removeMember(operation *Administration, member *wire.Member) (bool, *wire.Error) {
+func (n *Node) removeMember(operation *Administration, member *peerwire.Member) (bool, *wire.Error) {
 	remaining := slices.DeleteFunc(listVoterIDs(n.configuration.membership), func(raftID uint64) bool { return raftID == member.VoterId })
 	if healthyCount := countPresent(remaining, n.isDependable); healthyCount <= len(remaining)/2 {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
@@ -169,7 +170,7 @@ func (n *Node) removeMember(operation *Administration, member *wire.Member) (boo
 	return false, nil
 }
 
-func (n *Node) checkStop(member *wire.Member) *wire.Error {
+func (n *Node) checkStop(member *peerwire.Member) *wire.Error {
 	remains := func(raftID uint64) bool { return raftID != member.VoterId && n.isDependable(raftID) }
 	if voters := n.configuration.voters; voters.getSurplus(remains) < 0 {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "without %q the cell would lose its majority: %d of %d voters would be healthy",

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
@@ -30,7 +31,7 @@ type lockstepReplica struct {
 	isPaused bool
 }
 
-func (r *lockstepReplica) Send(peer string, message *wire.PeerMessage) {
+func (r *lockstepReplica) Send(peer string, message *peerwire.PeerMessage) {
 	for _, receiver := range r.cell.replicas {
 		if receiver.options.Name == peer && !receiver.isPaused {
 			receiver.inbox = append(receiver.inbox, func() { receiver.Step(r.options.Name, message) })
@@ -47,23 +48,23 @@ func (r *lockstepReplica) Apply(batch *ApplyBatch) {
 	r.inbox = append(r.inbox, func() { r.FinishApply(batch) })
 }
 
-func (*lockstepReplica) SetPeers(map[string]string)             {}
-func (*lockstepReplica) ReadLog(LogRead)                        {}
-func (*lockstepReplica) SendSnapshot(string, *wire.PeerMessage) {}
+func (*lockstepReplica) SetPeers(map[string]string)                 {}
+func (*lockstepReplica) ReadLog(LogRead)                            {}
+func (*lockstepReplica) SendSnapshot(string, *peerwire.PeerMessage) {}
 
 func startLockstepCell(t *testing.T) *lockstepCell {
 	t.Helper()
-	c := newLockstepCell(t, wire.DiskTrust_DISK_VERIFIED, 0)
+	c := newLockstepCell(t, peerwire.DiskTrust_DISK_VERIFIED, 0)
 	c.advanceTime(2 * time.Second)
 	return c
 }
 
 // newLockstepCell returns nodes whose wall clocks stay at wallTimeUnixUs, which also seeds their nonces.
-func newLockstepCell(t *testing.T, trust wire.DiskTrust, wallTimeUnixUs int64) *lockstepCell {
+func newLockstepCell(t *testing.T, trust peerwire.DiskTrust, wallTimeUnixUs int64) *lockstepCell {
 	t.Helper()
 	c := &lockstepCell{t: t, now: time.Second}
-	members := []*wire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
-	genesis := &wire.Genesis{CellId: 1, Membership: &wire.Membership{Version: 1, Members: members}}
+	members := []*peerwire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
+	genesis := &peerwire.Genesis{CellId: 1, Membership: &peerwire.Membership{Version: 1, Members: members}}
 	for _, member := range members {
 		log := raftlog.NewMemoryLog()
 		r := &lockstepReplica{cell: c, storedLog: log}
@@ -75,7 +76,7 @@ func newLockstepCell(t *testing.T, trust wire.DiskTrust, wallTimeUnixUs int64) *
 				Logger: slog.New(slog.DiscardHandler), GetWallTime: func(time.Duration) time.Time { return time.UnixMicro(wallTimeUnixUs) },
 			},
 			StoredState{
-				Identity: &wire.Identity{Name: member.Name, RaftId: member.VoterId, Genesis: genesis},
+				Identity: &peerwire.Identity{Name: member.Name, RaftId: member.VoterId, Genesis: genesis},
 				Log:      log, AppliedIndex: 1, Configuration: EncodeInitialConfiguration(genesis), DiskTrust: trust,
 			}, r, c.now)
 		require.NoError(t, err)

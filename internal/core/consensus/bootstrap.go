@@ -9,12 +9,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // AdoptionError stops an uninitialized node that has found its cell. The caller must save Identity
 // durably and start the replica again.
-type AdoptionError struct{ Identity *wire.Identity }
+type AdoptionError struct{ Identity *peerwire.Identity }
 
 func (e *AdoptionError) Error() string {
 	return fmt.Sprintf("the replica now belongs to cell %016x", e.Identity.Genesis.CellId)
@@ -41,7 +42,7 @@ func (n *Node) describeInitializationRefusal() string {
 		var checksum uint64
 		if name == n.options.Name {
 			checksum = n.bootstrapChecksum
-		} else if source := n.directory.peerByName[name]; source != nil && source.status.GetPhase() == wire.Phase_PHASE_UNINITIALIZED {
+		} else if source := n.directory.peerByName[name]; source != nil && source.status.GetPhase() == peerwire.Phase_PHASE_UNINITIALIZED {
 			checksum = source.status.GetBootstrapChecksum()
 		}
 		switch checksum {
@@ -61,8 +62,8 @@ func (n *Node) describeInitializationRefusal() string {
 //
 // Only the replica with the lowest name creates the genesis, so that concurrent requests to several
 // replicas form one cell.
-func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
-	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
+func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
+	if n.recovery.phase != peerwire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
 		return nil
 	}
 	if problem := n.describeInitializationRefusal(); problem != "" {
@@ -73,10 +74,10 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 		return failure
 	}
 	if coordinator := membership.Members[0].Name; coordinator != n.options.Name {
-		n.send(n.directory.peerByName[coordinator], &wire.PeerMessage{Initialize: proposal})
+		n.send(n.directory.peerByName[coordinator], &peerwire.PeerMessage{Initialize: proposal})
 		return nil
 	}
-	n.adoptGenesis(&wire.Genesis{
+	n.adoptGenesis(&peerwire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
 		Floor: n.chooseFloor(proposal.Floor), TimeUnixUs: proposal.TimeUnixUs, ReplacesCell: n.replacesCell(),
 		FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
@@ -116,11 +117,11 @@ func (n *Node) chooseFirstStateFormat() uint32 {
 	return max(format, wire.CommonStateFormat)
 }
 
-func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {
-	membership := &wire.Membership{Version: 1}
+func (n *Node) collectFoundingMembers() (*peerwire.Membership, *wire.Error) {
+	membership := &peerwire.Membership{Version: 1}
 	var silent []string
 	for _, name := range slices.Sorted(maps.Keys(n.options.Peers)) {
-		member := &wire.Member{Name: name, PeerAddress: n.options.Peers[name], VoterId: n.identity.RaftId}
+		member := &peerwire.Member{Name: name, PeerAddress: n.options.Peers[name], VoterId: n.identity.RaftId}
 		membership.Members = append(membership.Members, member)
 		if name == n.options.Name {
 			continue
@@ -129,7 +130,7 @@ func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {
 		switch status := n.getCurrentStatus(source); {
 		case status == nil:
 			silent = append(silent, fmt.Sprintf("%s (%s)", name, member.PeerAddress))
-		case status.Phase != wire.Phase_PHASE_UNINITIALIZED:
+		case status.Phase != peerwire.Phase_PHASE_UNINITIALIZED:
 			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION, "peer %q already belongs to a cell", name)
 		case status.BootstrapChecksum != n.bootstrapChecksum:
 			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION,
@@ -152,7 +153,7 @@ func (n *Node) maybeAdoptGenesis(sender *peer) {
 	if status.Genesis == nil || status.EchoNonce != n.nonce || FindMember(status.Membership, n.options.Name) == nil {
 		return
 	}
-	hasPrimary := status.Phase == wire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
+	hasPrimary := status.Phase == peerwire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
 	isListedVoter := n.options.Peers[sender.name] != "" && !FindMember(status.Membership, sender.name).GetGatewayOnly()
 	switch {
 	case hasPrimary, isListedVoter && !n.isRestored, hasRaftID(FindMember(status.Genesis.Membership, n.options.Name), n.identity.RaftId):
@@ -164,8 +165,8 @@ func (n *Node) maybeAdoptGenesis(sender *peer) {
 	}
 }
 
-func (n *Node) adoptGenesis(genesis *wire.Genesis) {
-	identity := &wire.Identity{Name: n.identity.Name, RaftId: n.identity.RaftId, Genesis: genesis}
+func (n *Node) adoptGenesis(genesis *peerwire.Genesis) {
+	identity := &peerwire.Identity{Name: n.identity.Name, RaftId: n.identity.RaftId, Genesis: genesis}
 	if founder := FindMember(genesis.Membership, identity.Name); founder != nil && defect.IsEnabled(defect.VoteFromEmptyDisk) {
 		identity.RaftId = founder.VoterId
 	}

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,10 +30,10 @@ func GetPayload(entry *raftpb.Entry) []byte {
 }
 
 func encodeFloorEntry(wallTime time.Time) []byte {
-	return wire.AppendMessage([]byte{entryKindFloor}, &wire.Entry{ColdStartFloor: uint64(max(wallTime.UnixMicro(), 1))})
+	return wire.AppendMessage([]byte{entryKindFloor}, &logwire.Entry{ColdStartFloor: uint64(max(wallTime.UnixMicro(), 1))})
 }
 
-func encodeAdmission(entry *wire.Admission) []byte {
+func encodeAdmission(entry *peerwire.Admission) []byte {
 	return wire.AppendMessage([]byte{entryKindAdmission}, entry)
 }
 

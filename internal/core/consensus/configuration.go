@@ -8,22 +8,23 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // configuration is the membership at the last delivered entry. It decides quorums.
 type configuration struct {
-	membership *wire.Membership
+	membership *peerwire.Membership
 	raft       *raftpb.ConfState
 	voters     voterSets
-	coldStarts []*wire.ColdStart
-	// incarnations is wire.Configuration.Incarnations.
-	incarnations []*wire.Admission
+	coldStarts []*peerwire.ColdStart
+	// incarnations is peerwire.Configuration.Incarnations.
+	incarnations []*peerwire.Admission
 	// index is the entry that set it, or 0 if it came from stored state.
 	index uint64
 }
 
-func newConfiguration(membership *wire.Membership, state *raftpb.ConfState, coldStarts []*wire.ColdStart) configuration {
+func newConfiguration(membership *peerwire.Membership, state *raftpb.ConfState, coldStarts []*peerwire.ColdStart) configuration {
 	return configuration{
 		membership: membership, raft: raftpb.EnsureConfState(state), voters: newVoterSets(state.Voters, state.VotersOutgoing), coldStarts: coldStarts,
 	}
@@ -35,7 +36,7 @@ func (c *configuration) isVoter(raftID uint64) bool { return c.voters.contains(r
 
 // isGatewayOnly reports whether raftID is a learner that is never promoted.
 func (c *configuration) isGatewayOnly(raftID uint64) bool {
-	return slices.ContainsFunc(c.membership.GetMembers(), func(member *wire.Member) bool {
+	return slices.ContainsFunc(c.membership.GetMembers(), func(member *peerwire.Member) bool {
 		return member.GatewayOnly && member.LearnerId == raftID
 	})
 }
@@ -45,13 +46,13 @@ func (c *configuration) encode() []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encode Raft configuration %v: %v", c.raft, err))
 	}
-	return wire.AppendMessage(nil, &wire.Configuration{
+	return wire.AppendMessage(nil, &peerwire.Configuration{
 		Membership: c.membership, RaftConfiguration: state, ColdStarts: c.coldStarts, Incarnations: c.incarnations,
 	})
 }
 
 func decodeConfiguration(data []byte) (configuration, error) {
-	var stored wire.Configuration
+	var stored peerwire.Configuration
 	state := &raftpb.ConfState{}
 	err := stored.UnmarshalVT(data)
 	if err == nil {
@@ -66,7 +67,7 @@ func decodeConfiguration(data []byte) (configuration, error) {
 }
 
 // EncodeInitialConfiguration returns StoredState.Configuration for the first entry of a cell.
-func EncodeInitialConfiguration(genesis *wire.Genesis) []byte {
+func EncodeInitialConfiguration(genesis *peerwire.Genesis) []byte {
 	initial := newConfiguration(genesis.Membership, &raftpb.ConfState{Voters: listVoterIDs(genesis.Membership)}, nil)
 	return initial.encode()
 }
@@ -77,7 +78,7 @@ func ListStoredVoterIDs(data []byte) []uint64 {
 	return listVoterIDs(stored.membership)
 }
 
-func listVoterIDs(membership *wire.Membership) []uint64 {
+func listVoterIDs(membership *peerwire.Membership) []uint64 {
 	var voterIDs []uint64
 	for _, member := range membership.GetMembers() {
 		if member.VoterId != 0 {
@@ -99,7 +100,7 @@ func (n *Node) restoreConfiguration(data []byte) error {
 
 // applyConfigurationChange takes a committed change into effect and returns the new configuration.
 func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
-	change, membership := &raftpb.ConfChangeV2{}, &wire.Membership{}
+	change, membership := &raftpb.ConfChangeV2{}, &peerwire.Membership{}
 	err := proto.Unmarshal(entry.Data, change)
 	if err == nil {
 		err = membership.UnmarshalVT(change.Context)
@@ -111,7 +112,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 	membership.LogIndex, membership.LogTerm = entry.GetIndex(), entry.GetTerm()
 	incarnations := n.configuration.incarnations
 	n.configuration = newConfiguration(membership, n.raft.ApplyChange(change), n.configuration.coldStarts)
-	n.configuration.incarnations = slices.DeleteFunc(incarnations, func(incarnation *wire.Admission) bool {
+	n.configuration.incarnations = slices.DeleteFunc(incarnations, func(incarnation *peerwire.Admission) bool {
 		return !n.configuration.isVoter(incarnation.RaftId) && !slices.Contains(n.configuration.raft.Learners, incarnation.RaftId)
 	})
 	n.configuration.index = entry.GetIndex()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -11,23 +12,23 @@ import (
 // It lasts for this start, and has no effect while the disk is verified or the replica has a primary.
 func (n *Node) ConfirmDisk(request *wire.ConfirmDisk) *wire.Error {
 	switch trust := n.getDiskTrust(); {
-	case trust <= wire.DiskTrust_DISK_CONFIRMED || n.hasPrimary() || n.progress.last.index == 0:
+	case trust <= peerwire.DiskTrust_DISK_CONFIRMED || n.hasPrimary() || n.progress.last.index == 0:
 		return nil
 	case !n.isElecting() || n.getElectionVoters().getSurplus(n.collectElectorate().contains) < 0:
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q reaches no majority of voters that have data and no primary%s",
 			n.options.Name, n.describePeers())
-	case trust >= wire.DiskTrust_DISK_COPIED && !request.GetAcceptDataLoss():
+	case trust >= peerwire.DiskTrust_DISK_COPIED && !request.GetAcceptDataLoss():
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q needs --accept-data-loss: %s", n.options.Name, n.describeDisk())
 	}
 	n.options.Logger.Warn("an operator has confirmed the disk", "finding", n.describeDisk())
-	n.recovery.diskTrust = wire.DiskTrust_DISK_CONFIRMED
+	n.recovery.diskTrust = peerwire.DiskTrust_DISK_CONFIRMED
 	return nil
 }
 
 // NeedsConfirmation reports whether a majority is running but cannot elect a primary, and this replica's
 // disk is one of those that are in doubt.
 func (n *Node) NeedsConfirmation() bool {
-	if n.getDiskTrust() <= wire.DiskTrust_DISK_CONFIRMED || !n.isElecting() || n.now < n.recovery.absentVoterDeadline {
+	if n.getDiskTrust() <= peerwire.DiskTrust_DISK_CONFIRMED || !n.isElecting() || n.now < n.recovery.absentVoterDeadline {
 		return false
 	}
 	voters, electors := n.getElectionVoters(), n.collectElectorate()
@@ -38,7 +39,7 @@ func (n *Node) NeedsConfirmation() bool {
 // describeConfirmationNeed gives the same remedy on every replica, whichever finding its own disk has.
 func (n *Node) describeConfirmationNeed() string {
 	electors := n.collectElectorate()
-	mayBeCurrent := func(raftID uint64) bool { return electors.getTrust(raftID) <= wire.DiskTrust_DISK_UNVERIFIED }
+	mayBeCurrent := func(raftID uint64) bool { return electors.getTrust(raftID) <= peerwire.DiskTrust_DISK_UNVERIFIED }
 	remedy := "make sure that no unverified disk was restored or reverted, and run `lockcell confirm-disks`"
 	if n.getElectionVoters().getSurplus(mayBeCurrent) < 0 {
 		remedy = "run `lockcell confirm-disks --accept-data-loss`, which gives up any write that the running replicas lack"
@@ -55,9 +56,9 @@ func (n *Node) describeConfirmationNeed() string {
 // describeDisk says why a disk that is neither verified nor confirmed is in doubt.
 func (n *Node) describeDisk() string {
 	switch n.getDiskTrust() {
-	case wire.DiskTrust_DISK_OUTDATED:
+	case peerwire.DiskTrust_DISK_OUTDATED:
 		return "the data directory is older than what the replica has acknowledged"
-	case wire.DiskTrust_DISK_COPIED:
+	case peerwire.DiskTrust_DISK_COPIED:
 		return "the data directory was copied (--confirm-copied-data declares that it is the latest)"
 	default:
 		return "the disk is unverified, as after a reboot"
@@ -72,10 +73,10 @@ func (n *Node) describeFencedVoter() string {
 	}
 	electors := n.collectElectorate()
 	index := slices.IndexFunc(electors, func(member elector) bool { return member.raftID == fencedID })
-	if index < 0 || electors[index].trust != wire.DiskTrust_DISK_VERIFIED || !n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+	if index < 0 || electors[index].trust != peerwire.DiskTrust_DISK_VERIFIED || !n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
 		return ""
 	}
-	if electors[index].trust = wire.DiskTrust_DISK_COPIED; n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+	if electors[index].trust = peerwire.DiskTrust_DISK_COPIED; n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
 		return ""
 	}
 	name := n.options.Name

@@ -6,10 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-// maxStoredColdStarts bounds wire.Configuration.ColdStarts.
+// maxStoredColdStarts bounds peerwire.Configuration.ColdStarts.
 const maxStoredColdStarts = 16
 
 // ErrLogConflict is the ErrDataLoss of a replica whose committed log differs from the primary's, which
@@ -20,18 +21,18 @@ var ErrLogConflict = fmt.Errorf("%w: the cell has lost committed entries of this
 // aside: the disputes since then are with another history, and say nothing about this state.
 type ConflictError struct {
 	error
-	Identity *wire.Identity
+	Identity *peerwire.Identity
 }
 
 func (e *ConflictError) Unwrap() error { return e.error }
 
 // recordColdStart is called when the floor entry of a cold start is delivered. It returns the new configuration.
 func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
-	var body wire.Entry
+	var body logwire.Entry
 	_ = body.UnmarshalVT(GetPayload(floorEntry)) // The state machine reports the error.
 	c := &n.configuration
 	c.coldStarts = append(c.coldStarts[max(0, len(c.coldStarts)+1-maxStoredColdStarts):],
-		&wire.ColdStart{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1, Floor: body.ColdStartFloor})
+		&peerwire.ColdStart{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1, Floor: body.ColdStartFloor})
 	return c.encode()
 }
 
@@ -67,9 +68,9 @@ func (n *Node) detectAppendConflict(message *raftpb.Message) bool {
 	return n.detectLogConflict(message.GetTerm(), last)
 }
 
-// getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower needs none once it matches an entry and has
+// getColdStartsToAnnounce returns peerwire.Heartbeat.ColdStarts. A follower needs none once it matches an entry and has
 // answered a round with all of them. The match alone can be from a lost history with the same term.
-func (n *Node) getColdStartsToAnnounce(receiver *follower, matchTerm uint64) []*wire.ColdStart {
+func (n *Node) getColdStartsToAnnounce(receiver *follower, matchTerm uint64) []*peerwire.ColdStart {
 	if l := n.leadership; matchTerm != 0 && l.hasCommitted && receiver.answeredRound.getStartTime() > l.times.FirstCommit {
 		return nil
 	}
@@ -78,15 +79,15 @@ func (n *Node) getColdStartsToAnnounce(receiver *follower, matchTerm uint64) []*
 
 // detectStatusConflict is for a replica that was removed after a cold start, and so gets no heartbeat. A cold start in
 // an earlier term than the log's is either in the log, or was itself lost.
-func (n *Node) detectStatusConflict(status *wire.PeerStatus) bool {
-	return slices.ContainsFunc(status.ColdStarts, func(first *wire.ColdStart) bool {
+func (n *Node) detectStatusConflict(status *peerwire.PeerStatus) bool {
+	return slices.ContainsFunc(status.ColdStarts, func(first *peerwire.ColdStart) bool {
 		return first.Term > n.progress.last.term && n.detectLogConflict(n.progress.term, logPosition{first.Term, first.Index})
 	})
 }
 
 // detectReusedTerm is detectLogConflict for a cold start that has the term of a lost one, as it can if the wall clock is behind.
-func (n *Node) detectReusedTerm(primaryTerm uint64, other *wire.ColdStart) bool {
-	if primaryTerm < n.progress.term || !slices.ContainsFunc(n.configuration.coldStarts, func(own *wire.ColdStart) bool {
+func (n *Node) detectReusedTerm(primaryTerm uint64, other *peerwire.ColdStart) bool {
+	if primaryTerm < n.progress.term || !slices.ContainsFunc(n.configuration.coldStarts, func(own *peerwire.ColdStart) bool {
 		return own.Term == other.Term && own.Floor != other.Floor && own.Floor != 0 && other.Floor != 0
 	}) {
 		return false
@@ -97,7 +98,7 @@ func (n *Node) detectReusedTerm(primaryTerm uint64, other *wire.ColdStart) bool 
 
 // detectHeartbeatConflict runs before the replica follows the sender, and so before a snapshot can replace
 // the lost entries, or a checksum can make them appear as damage.
-func (n *Node) detectHeartbeatConflict(heartbeat *wire.Heartbeat) bool {
+func (n *Node) detectHeartbeatConflict(heartbeat *peerwire.Heartbeat) bool {
 	for _, first := range heartbeat.ColdStarts {
 		if n.detectLogConflict(heartbeat.Term, logPosition{first.Term, first.Index}) || n.detectReusedTerm(heartbeat.Term, first) {
 			return true

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -37,8 +37,8 @@ func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
 		{9, 13}: false, {9, 99}: false, {3, 11}: false, {2, 5}: false, {1, 5}: false,
 	} {
 		n := newBackup(t)
-		actual := n.detectHeartbeatConflict(&wire.Heartbeat{
-			Term: 20, ColdStarts: []*wire.ColdStart{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
+		actual := n.detectHeartbeatConflict(&peerwire.Heartbeat{
+			Term: 20, ColdStarts: []*peerwire.ColdStart{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
 		})
 		require.Equal(t, expected, actual, "%+v", coldStart)
 		n.ReportDataLoss("the state checksum differs too")
@@ -74,14 +74,14 @@ func TestRestartedReplicaDetectsAConflictDuringAWrite(t *testing.T) {
 		require.NoError(t, n.restoreProgress(10))
 		n.progress.pendingWriteCount, n.progress.commitIndex = 1, 13 // The write replaces entry 13.
 
-		actual := n.detectHeartbeatConflict(&wire.Heartbeat{Term: 9, ColdStarts: []*wire.ColdStart{{Term: 9, Index: index}}})
+		actual := n.detectHeartbeatConflict(&peerwire.Heartbeat{Term: 9, ColdStarts: []*peerwire.ColdStart{{Term: 9, Index: index}}})
 		require.Equal(t, expected, actual, "index %d", index)
 	}
 }
 
 // Two disks have forgotten a cold start. The wall clock is behind their terms, so the next cold start has the same term.
 func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.T) {
-	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten, current := newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 200)
 	forgotten.advanceTime(4 * time.Second)
 	for range 10 {
 		require.True(t, forgotten.primary.Propose(AppendPayloadHeader(nil)))
@@ -110,7 +110,7 @@ func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.
 
 // The voter's acknowledgement is within the primary's log, so its first heartbeat already has a match.
 func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *testing.T) {
-	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten, current := newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 200)
 	forgotten.advanceTime(5 * time.Second)
 	index := slices.IndexFunc(forgotten.replicas, func(r *lockstepReplica) bool { return r != forgotten.primary })
 	returning := forgotten.replicas[index]
@@ -130,7 +130,7 @@ func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *t
 
 // The wall clock is behind, and the forgotten history has had a later election, so its term is the higher one.
 func TestForgottenHistoryWithALaterElectionReplacesNoNewerHistory(t *testing.T) {
-	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten, current := newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 200)
 	forgotten.advanceTime(4 * time.Second)
 	forgotten.primary.isPaused = true
 	forgotten.advanceTime(4 * time.Second)

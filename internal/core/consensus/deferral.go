@@ -3,11 +3,11 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // IsDeferrable reports whether message, which this replica sends, can be a few milliseconds late without delaying a request.
-func (n *Node) IsDeferrable(message *wire.PeerMessage) bool {
+func (n *Node) IsDeferrable(message *peerwire.PeerMessage) bool {
 	if message.Heartbeat != nil || message.HeartbeatReply != nil {
 		return true
 	}

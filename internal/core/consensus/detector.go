@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -88,7 +88,7 @@ func (n *Node) SilenceTimeout() time.Duration {
 	return max(timing.SilenceTimeout, min(max(d.commonGap*3/2+d.roundTrip, stableTimeout), timing.MaxSilenceTimeout))
 }
 
-func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
+func (n *Node) trustPrimary(primary *peer, heartbeat *peerwire.Heartbeat) {
 	d, idleDelay := &n.detector, time.Duration(heartbeat.IdleDelayNs)
 	previousRoundTrip := d.roundTrip
 	d.roundTrip, d.commonGap = time.Duration(heartbeat.RoundTripNs), time.Duration(heartbeat.CommonGapNs)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -25,11 +25,11 @@ type peer struct {
 	// expiresAt applies only to a non-member.
 	expiresAt time.Duration
 	// status is the peer's latest status, received from statusRaftID at statusAt; nil before the first.
-	status       *wire.PeerStatus
+	status       *peerwire.PeerStatus
 	statusRaftID uint64
 	statusAt     time.Duration
 	// unaddressed is the argument of the latest receiveUnaddressedStatus, which was at unaddressedAt.
-	unaddressed   *wire.PeerMessage
+	unaddressed   *peerwire.PeerMessage
 	unaddressedAt time.Duration
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
@@ -40,7 +40,7 @@ type peer struct {
 	// that is still running can echo a later one.
 	startSequence uint64
 	// awaitedStatus is the value of status when this replica last resigned for lack of commits.
-	awaitedStatus *wire.PeerStatus
+	awaitedStatus *peerwire.PeerStatus
 	// foreignCellID is not 0 if the peer's latest status came from another cell.
 	foreignCellID uint64
 	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.
@@ -57,7 +57,7 @@ type reportedLog struct {
 // directory says how to reach the other replicas. Its membership is the newest that any peer has
 // reported, and can be ahead of the configuration that decides quorums.
 type directory struct {
-	membership *wire.Membership
+	membership *peerwire.Membership
 	peerByName map[string]*peer
 	// peers is sorted by name, so that effects do not depend on map order.
 	peers []*peer
@@ -70,7 +70,7 @@ func (n *Node) initializeDirectory() {
 	n.setAddresses(maps.Clone(n.options.Peers))
 }
 
-func (n *Node) learnMembership(membership *wire.Membership) {
+func (n *Node) learnMembership(membership *peerwire.Membership) {
 	if membership.GetVersion() <= n.directory.membership.GetVersion() || n.isLostMembership(membership) {
 		return
 	}
@@ -80,7 +80,7 @@ func (n *Node) learnMembership(membership *wire.Membership) {
 
 // isLostMembership reports whether membership is from a history that the cell has lost. Otherwise, a
 // change that the configuration lacks would follow the last delivered entry.
-func (n *Node) isLostMembership(membership *wire.Membership) bool {
+func (n *Node) isLostMembership(membership *peerwire.Membership) bool {
 	position, configured := logPosition{membership.GetLogTerm(), membership.GetLogIndex()}, n.configuration.membership
 	delivered := n.recovery.delivered
 	if delivered.index == 0 { // Nothing was delivered in this start.
@@ -170,12 +170,12 @@ func (d *directory) findPeer(raftID uint64) *peer {
 	return nil
 }
 
-func hasRaftID(member *wire.Member, raftID uint64) bool {
+func hasRaftID(member *peerwire.Member, raftID uint64) bool {
 	return member != nil && (member.VoterId == raftID || member.LearnerId == raftID)
 }
 
 // FindMember returns the member called name, or nil.
-func FindMember(membership *wire.Membership, name string) *wire.Member {
+func FindMember(membership *peerwire.Membership, name string) *peerwire.Member {
 	for _, member := range membership.GetMembers() {
 		if member.Name == name {
 			return member

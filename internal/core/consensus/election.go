@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // coldStartTermGap separates the term of a cold start without a verified majority from the terms in its
@@ -32,12 +32,12 @@ type election struct {
 	// heldVotes are durable votes, for this replica or another, that wait for promiseUntil.
 	heldVotes []*raftpb.Message
 	// voteTrust is the trust in the disk when the replica decided its latest vote.
-	voteTrust wire.DiskTrust
+	voteTrust peerwire.DiskTrust
 	// votes are those for this candidate.
 	votes tally
 	// candidateNonce and candidateFences are from the vote request that is being stepped.
 	candidateNonce  uint64
-	candidateFences []*wire.Fence
+	candidateFences []*peerwire.Fence
 	// unverifiedStarts are those of this replica's vote requests in the current term.
 	unverifiedStarts []unverifiedStart
 	// fencedID is the latest voter whose vote a fence has discounted, or 0.
@@ -169,7 +169,7 @@ func (n *Node) skipPreVote(electors electorate) {
 	}
 }
 
-func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *wire.RaftMessage) {
+func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *peerwire.RaftMessage) {
 	isTransfer := raftadapter.IsTransferRequest(request)
 	if n.hasPrimary() && !isTransfer {
 		return
@@ -179,7 +179,7 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *wire.RaftMes
 		return
 	}
 	candidate := logPosition{request.GetLogTerm(), request.GetIndex()}
-	if n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
+	if n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
 		if electors := n.collectElectorate(); !electors.contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
 			n.requestLogSuffixes(request.GetFrom(), candidate)
 			return
@@ -208,7 +208,7 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 		if response.GetType() == raftpb.MsgVoteResp {
 			response.Context = encodeNonce(n.election.candidateNonce)
 			if !response.GetReject() {
-				if n.election.voteTrust = n.getDiskTrust(); n.election.voteTrust == wire.DiskTrust_DISK_OUTDATED {
+				if n.election.voteTrust = n.getDiskTrust(); n.election.voteTrust == peerwire.DiskTrust_DISK_OUTDATED {
 					invariant.Fail("a replica with an outdated disk votes in term %d", response.GetTerm())
 				}
 				if response.GetTo() == n.identity.RaftId {
@@ -225,8 +225,8 @@ func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil
 
 func (n *Node) receiveVoteResponse(vote answer) {
 	response := vote.message
-	if vote.trust == wire.DiskTrust_DISK_VERIFIED && vote.incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
-		vote.trust = wire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
+	if vote.trust == peerwire.DiskTrust_DISK_VERIFIED && vote.incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
+		vote.trust = peerwire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
 	}
 	isVote := response.GetType() == raftpb.MsgVoteResp
 	switch {

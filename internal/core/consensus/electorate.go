@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // elector is a voter that has no primary and a working disk.
@@ -15,7 +15,7 @@ type elector struct {
 	term               uint64
 	last               logPosition
 	caughtUp, declines bool
-	trust              wire.DiskTrust
+	trust              peerwire.DiskTrust
 	load               candidateLoad
 	writeLatency       time.Duration
 }
@@ -66,7 +66,7 @@ func (n *Node) isElecting() bool {
 
 func (n *Node) declinesCandidacy() bool {
 	return n.election.retiring || n.now < n.election.resignedUntil || !n.configuration.isVoter(n.identity.RaftId) ||
-		n.hasUndeliveredEntriesOnDisk() || n.getDiskTrust() == wire.DiskTrust_DISK_OUTDATED
+		n.hasUndeliveredEntriesOnDisk() || n.getDiskTrust() == peerwire.DiskTrust_DISK_OUTDATED
 }
 
 func (n *Node) getOwnElector() elector {
@@ -81,7 +81,7 @@ func (n *Node) collectElectorate() electorate {
 		if status := n.getCurrentStatus(source); status.GetElecting() && n.mayBeVoter(source) {
 			electors = append(electors, elector{
 				source.raftID, status.Nonce, status.Term, logPosition{status.LastTerm, status.LastIndex},
-				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.DeclinesCandidacy, status.DiskTrust,
+				status.Phase == peerwire.Phase_PHASE_CAUGHT_UP, status.DeclinesCandidacy, status.DiskTrust,
 				candidateLoad{status.Lagging, status.ConnectionCount}, time.Duration(status.WriteLatencyNs),
 			})
 		}
@@ -98,7 +98,7 @@ func (n *Node) mayBeVoter(source *peer) bool {
 
 // IsPossibleSupporter reports whether status was sent after this start, by a replica that has no primary and
 // whose log is no more current than this replica's.
-func (n *Node) IsPossibleSupporter(status *wire.PeerStatus) bool {
+func (n *Node) IsPossibleSupporter(status *peerwire.PeerStatus) bool {
 	return status.EchoNonce == n.nonce && status.Electing && n.progress.last.compare(logPosition{status.LastTerm, status.LastIndex}) >= 0
 }
 
@@ -115,15 +115,15 @@ func (e electorate) selectCaughtUp() electorate {
 }
 
 func (e electorate) selectVerified() electorate {
-	return e.excludeElectors(func(member elector) bool { return member.trust != wire.DiskTrust_DISK_VERIFIED })
+	return e.excludeElectors(func(member elector) bool { return member.trust != peerwire.DiskTrust_DISK_VERIFIED })
 }
 
 // getTrust is the argument of hasTrustedQuorum.
-func (e electorate) getTrust(raftID uint64) wire.DiskTrust {
+func (e electorate) getTrust(raftID uint64) peerwire.DiskTrust {
 	if index := slices.IndexFunc(e, func(member elector) bool { return member.raftID == raftID }); index >= 0 {
 		return e[index].trust
 	}
-	return wire.DiskTrust_DISK_OUTDATED
+	return peerwire.DiskTrust_DISK_OUTDATED
 }
 
 // getRank returns the number of electors that should campaign before self.
@@ -157,7 +157,7 @@ func (e electorate) findQuorumWriteLatency(voters voterSets) (latency time.Durat
 // mayVoteInColdStart reports whether a replica whose disk may be old can vote for candidate's log. It must
 // have heard from a trusted quorum, so that recovery.voteFloor covers every term that has had a primary.
 func (n *Node) mayVoteInColdStart(electors electorate, candidate logPosition) bool {
-	return n.getDiskTrust() != wire.DiskTrust_DISK_OUTDATED &&
+	return n.getDiskTrust() != peerwire.DiskTrust_DISK_OUTDATED &&
 		n.getElectionVoters().hasTrustedQuorum(electors.getTrust) && n.isMostCurrentLog(candidate)
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 func TestJointQuorumNeedsAMajorityOfEachSet(t *testing.T) {
@@ -21,8 +21,8 @@ func TestTrustedQuorumOutvotesOneOldDisk(t *testing.T) {
 	// Each letter is a voter: verified, confirmed by an operator, unverified, copied, or outdated or absent.
 	const trustLetters = "vouc-"
 	hasQuorum := func(voters voterSets, letters string) bool {
-		return voters.hasTrustedQuorum(func(raftID uint64) wire.DiskTrust {
-			return wire.DiskTrust(strings.IndexByte(trustLetters, letters[raftID]))
+		return voters.hasTrustedQuorum(func(raftID uint64) peerwire.DiskTrust {
+			return peerwire.DiskTrust(strings.IndexByte(trustLetters, letters[raftID]))
 		})
 	}
 	raftIDs := []uint64{0, 1, 2, 3, 4, 5, 6}

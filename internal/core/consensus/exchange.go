@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -18,13 +19,13 @@ type exchange struct {
 
 // statusSummary holds the fields whose change peers must learn at once.
 type statusSummary struct {
-	phase              wire.Phase
+	phase              peerwire.Phase
 	electing, declines bool
 	last               logPosition // zero unless electing
 }
 
 func (n *Node) isSettled() bool {
-	return n.recovery.phase == wire.Phase_PHASE_CAUGHT_UP && n.hasPrimary()
+	return n.recovery.phase == peerwire.Phase_PHASE_CAUGHT_UP && n.hasPrimary()
 }
 
 func (n *Node) getStatusInterval() time.Duration {
@@ -54,7 +55,7 @@ func (n *Node) maybeBroadcastStatus() {
 
 func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 	n.exchange.sequence++
-	status := &wire.PeerStatus{
+	status := &peerwire.PeerStatus{
 		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(), EchoSequence: receiver.status.GetSequence(),
 		ExpectsReply: expectsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
@@ -71,13 +72,13 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		status.Membership, status.ColdStarts = n.directory.membership, n.configuration.coldStarts
 	}
 	// A removed member can outlive its cell.
-	if receiver.status != nil && receiver.status.Phase == wire.Phase_PHASE_UNINITIALIZED && FindMember(n.directory.membership, n.options.Name) != nil {
+	if receiver.status != nil && receiver.status.Phase == peerwire.Phase_PHASE_UNINITIALIZED && FindMember(n.directory.membership, n.options.Name) != nil {
 		status.Genesis = n.identity.Genesis
 	}
-	n.send(receiver, &wire.PeerMessage{Status: status})
+	n.send(receiver, &peerwire.PeerMessage{Status: status})
 }
 
-func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
+func (n *Node) receiveStatus(name string, message *peerwire.PeerMessage) {
 	status, sender := message.Status, n.directory.peerByName[name]
 	if message.CellId != 0 && n.CellID() != 0 && message.CellId != n.CellID() {
 		if sender != nil && sender.foreignCellID != message.CellId {
@@ -108,13 +109,13 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	sender.status, sender.statusRaftID, sender.statusAt = status, message.FromId, n.now
 	if status.EchoNonce == n.nonce && !status.DiskStalled {
 		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
-		if status.DiskTrust == wire.DiskTrust_DISK_OUTDATED {
+		if status.DiskTrust == peerwire.DiskTrust_DISK_OUTDATED {
 			sender.reportedLog.last = logPosition{} // It cannot campaign, so no election may wait for its log.
 		}
 	}
 	sender.expiresAt = n.now + nonMemberLifetime
 
-	if n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED {
+	if n.recovery.phase == peerwire.Phase_PHASE_UNINITIALIZED {
 		n.maybeAdoptGenesis(sender)
 	} else if !n.detectStatusConflict(status) {
 		n.learnMembership(status.Membership)
@@ -131,15 +132,15 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 
 // isUnaddressed reports whether status is from a process that has another address than sender, and has not shown that
 // it receives the messages for sender. It has moved or was replaced, and must not displace the process at that address.
-func (n *Node) isUnaddressed(sender *peer, status *wire.PeerStatus) bool {
+func (n *Node) isUnaddressed(sender *peer, status *peerwire.PeerStatus) bool {
 	return sender.status != nil && sender.status.PeerAddress == sender.address && status.PeerAddress != sender.address &&
 		!n.IsSentAfter(status, sender.startSequence)
 }
 
-func (n *Node) receiveUnaddressedStatus(sender *peer, message *wire.PeerMessage) {
+func (n *Node) receiveUnaddressedStatus(sender *peer, message *peerwire.PeerMessage) {
 	isNewStart := message.Status.Nonce != sender.unaddressed.GetStatus().GetNonce()
 	sender.unaddressed, sender.unaddressedAt = message, n.now
-	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED && !n.detectStatusConflict(message.Status) {
+	if n.recovery.phase != peerwire.Phase_PHASE_UNINITIALIZED && !n.detectStatusConflict(message.Status) {
 		n.learnMembership(message.Status.Membership)
 	}
 	if isNewStart || message.Status.ExpectsReply && n.isSettled() {
@@ -156,7 +157,7 @@ func (n *Node) isRecent(receivedAt time.Duration) bool {
 }
 
 // getCurrentStatus returns the status of source if it is recent and was sent after this start, or nil.
-func (n *Node) getCurrentStatus(source *peer) *wire.PeerStatus {
+func (n *Node) getCurrentStatus(source *peer) *peerwire.PeerStatus {
 	if !n.hasRecentStatus(source) || source.status.EchoNonce != n.nonce {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // Fence says that RaftID was not verified when the replica voted in Term. It is unused if Term is 0.
@@ -66,22 +66,22 @@ func (n *Node) attachChangedFences(write *raftpb.Message) {
 // unverifiedStart is a start of a voter, with the fence for its predecessors.
 type unverifiedStart struct {
 	nonce uint64
-	fence *wire.Fence
+	fence *peerwire.Fence
 }
 
 // listUnverifiedStarts returns nil unless every voter may vote, and no fence can cover a later start than the one that it names.
 func (n *Node) listUnverifiedStarts() (starts []unverifiedStart) {
 	electors := n.collectElectorate()
 	for _, member := range electors {
-		if member.trust != wire.DiskTrust_DISK_VERIFIED && n.configuration.isVoter(member.raftID) {
+		if member.trust != peerwire.DiskTrust_DISK_VERIFIED && n.configuration.isVoter(member.raftID) {
 			if n.mayPrecedeLatestIncarnation(member) {
 				return nil
 			}
 			superseded := n.findOtherIncarnation(member.raftID, member.nonce).GetPosition()
-			starts = append(starts, unverifiedStart{member.nonce, &wire.Fence{RaftId: member.raftID, Superseded: superseded}})
+			starts = append(starts, unverifiedStart{member.nonce, &peerwire.Fence{RaftId: member.raftID, Superseded: superseded}})
 		}
 	}
-	mayVote := func(raftID uint64) bool { return electors.getTrust(raftID) != wire.DiskTrust_DISK_OUTDATED }
+	mayVote := func(raftID uint64) bool { return electors.getTrust(raftID) != peerwire.DiskTrust_DISK_OUTDATED }
 	if !n.recordsIncarnations() || n.configuration.voters.countAbsent(mayVote) > 0 || len(starts) > len(n.fencing.fences) {
 		return nil
 	}
@@ -95,8 +95,8 @@ func (n *Node) mayPrecedeLatestIncarnation(member elector) bool {
 		(source == nil || source.status == nil || !n.IsSentAfter(source.status, n.incarnations.addedAtSequence))
 }
 
-// listRequestedFences returns wire.RaftMessage.Fences for a vote request.
-func (n *Node) listRequestedFences() (fences []*wire.Fence) {
+// listRequestedFences returns peerwire.RaftMessage.Fences for a vote request.
+func (n *Node) listRequestedFences() (fences []*peerwire.Fence) {
 	for _, start := range n.election.unverifiedStarts {
 		fences = append(fences, start.fence)
 	}
@@ -110,12 +110,12 @@ func (n *Node) arePredecessorsFenced(vote answer) bool {
 	})
 }
 
-func getSupersededPosition(fence *wire.Fence) logPosition {
+func getSupersededPosition(fence *peerwire.Fence) logPosition {
 	return logPosition{fence.GetSuperseded().GetTerm(), fence.GetSuperseded().GetIndex()}
 }
 
 // addFences extends the fence of each Raft ID in requested, or else replaces the earliest one.
-func (n *Node) addFences(requested []*wire.Fence, term uint64) {
+func (n *Node) addFences(requested []*peerwire.Fence, term uint64) {
 	for _, added := range requested {
 		fences, index, raftID, superseded := n.fencing.fences, 0, added.RaftId, getSupersededPosition(added)
 		for i, fence := range fences {
@@ -132,11 +132,11 @@ func (n *Node) addFences(requested []*wire.Fence, term uint64) {
 	}
 }
 
-// listFences returns wire.RaftMessage.Fences for a vote.
-func (n *Node) listFences() (fences []*wire.Fence) {
+// listFences returns peerwire.RaftMessage.Fences for a vote.
+func (n *Node) listFences() (fences []*peerwire.Fence) {
 	for _, fence := range n.fencing.fences {
 		if fence.Term != 0 {
-			fences = append(fences, &wire.Fence{RaftId: fence.RaftID, Superseded: &wire.LogPosition{Term: fence.SupersededTerm, Index: fence.SupersededIndex}})
+			fences = append(fences, &peerwire.Fence{RaftId: fence.RaftID, Superseded: &peerwire.LogPosition{Term: fence.SupersededTerm, Index: fence.SupersededIndex}})
 		}
 	}
 	return fences
@@ -147,7 +147,7 @@ func (n *Node) discountFencedVotes(votes tally) {
 	for _, vote := range votes {
 		for _, fence := range vote.fences {
 			if votes.isVerified(fence.RaftId) && getAdmissionPosition(n.findIncarnation(fence.RaftId)).compare(getSupersededPosition(fence)) <= 0 {
-				votes[votes.findSender(fence.RaftId)].trust = wire.DiskTrust_DISK_COPIED
+				votes[votes.findSender(fence.RaftId)].trust = peerwire.DiskTrust_DISK_COPIED
 				n.election.fencedID = fence.RaftId
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -26,7 +27,7 @@ var ErrSuperseded = errors.New("another copy of the data directory has run as th
 // A quorum with the previous incarnation intersects the quorum that committed the entry, so its primary holds the entry.
 type incarnations struct {
 	// undelivered are the incarnations in the log that follow configuration.incarnations, in log order.
-	undelivered []*wire.Admission
+	undelivered []*peerwire.Admission
 	// addedAtSequence is this replica's status sequence when an entry or a snapshot last added an incarnation to the log.
 	addedAtSequence uint64
 	stateFormat     uint32
@@ -35,20 +36,20 @@ type incarnations struct {
 }
 
 // DecodeIncarnation returns the admission in entry, with its position, if it begins an incarnation. Otherwise it returns nil.
-func DecodeIncarnation(entry *raftpb.Entry) *wire.Admission {
+func DecodeIncarnation(entry *raftpb.Entry) *peerwire.Admission {
 	data := getEntryData(entry, entryKindAdmission)
 	if data == nil {
 		return nil
 	}
-	decoded := &wire.Admission{}
+	decoded := &peerwire.Admission{}
 	if decoded.UnmarshalVT(data) != nil || decoded.RaftId == 0 {
 		return nil
 	}
-	decoded.Position = &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	decoded.Position = &peerwire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	return decoded
 }
 
-func getAdmissionPosition(incarnation *wire.Admission) logPosition {
+func getAdmissionPosition(incarnation *peerwire.Admission) logPosition {
 	return logPosition{incarnation.GetPosition().GetTerm(), incarnation.GetPosition().GetIndex()}
 }
 
@@ -62,13 +63,13 @@ func (n *Node) recordsIncarnations() bool {
 }
 
 // findIncarnation returns the latest incarnation of raftID in the log, committed or not, or nil.
-func (n *Node) findIncarnation(raftID uint64) *wire.Admission {
+func (n *Node) findIncarnation(raftID uint64) *peerwire.Admission {
 	return n.findOtherIncarnation(raftID, noIncarnation)
 }
 
 // findOtherIncarnation is findIncarnation without the incarnations that have excludedNonce.
-func (n *Node) findOtherIncarnation(raftID, excludedNonce uint64) *wire.Admission {
-	for _, list := range [][]*wire.Admission{n.incarnations.undelivered, n.configuration.incarnations} {
+func (n *Node) findOtherIncarnation(raftID, excludedNonce uint64) *peerwire.Admission {
+	for _, list := range [][]*peerwire.Admission{n.incarnations.undelivered, n.configuration.incarnations} {
 		for _, incarnation := range slices.Backward(list) {
 			if incarnation.RaftId == raftID && incarnation.Nonce != excludedNonce {
 				return incarnation
@@ -80,7 +81,7 @@ func (n *Node) findOtherIncarnation(raftID, excludedNonce uint64) *wire.Admissio
 
 // getOwnIncarnation relies on detectSupersession, which keeps the admission of a successor out of a verified log.
 func (n *Node) getOwnIncarnation() uint64 {
-	if n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
+	if n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
 		return n.nonce
 	}
 	return n.findIncarnation(n.identity.RaftId).GetNonce()
@@ -88,7 +89,7 @@ func (n *Node) getOwnIncarnation() uint64 {
 
 // isOwnIncarnationDelivered reports whether the disk may count as verified once it has caught up.
 func (n *Node) isOwnIncarnationDelivered() bool {
-	if n.getDiskTrust() == wire.DiskTrust_DISK_VERIFIED || !n.recordsIncarnations() {
+	if n.getDiskTrust() == peerwire.DiskTrust_DISK_VERIFIED || !n.recordsIncarnations() {
 		return true
 	}
 	latest := n.findIncarnation(n.identity.RaftId)
@@ -106,17 +107,17 @@ func (n *Node) getCountedIncarnation(raftID uint64) uint64 {
 }
 
 // isCounted reports whether the primary may count message toward a quorum. It is true on a backup.
-func (n *Node) isCounted(message *wire.PeerMessage) bool {
+func (n *Node) isCounted(message *peerwire.PeerMessage) bool {
 	return n.leadership == nil || !n.recordsIncarnations() || message.Incarnation == n.getCountedIncarnation(message.FromId)
 }
 
 // AcceptsHeartbeatReply reports whether message is from the process that counts as its sender. The voters of a cold
 // start do so until the commit of their incarnations, before which the primary answers no request.
-func (n *Node) AcceptsHeartbeatReply(message *wire.PeerMessage) bool {
+func (n *Node) AcceptsHeartbeatReply(message *peerwire.PeerMessage) bool {
 	return n.isCounted(message) || n.leadership.firstCommit != nil && !message.HeartbeatReply.CaughtUp
 }
 
-// listCountedIncarnations returns wire.ReadIndex.VoterIncarnations.
+// listCountedIncarnations returns peerwire.ReadIndex.VoterIncarnations.
 func (n *Node) listCountedIncarnations() []uint64 {
 	if !n.recordsIncarnations() {
 		return nil
@@ -129,15 +130,15 @@ func (n *Node) listCountedIncarnations() []uint64 {
 }
 
 // isNewIncarnation reports whether the start of raftID with nonce and trust needs an entry that the log lacks.
-func (n *Node) isNewIncarnation(raftID, nonce uint64, trust wire.DiskTrust) bool {
-	return n.recordsIncarnations() && trust != wire.DiskTrust_DISK_VERIFIED && n.findIncarnation(raftID).GetNonce() != nonce
+func (n *Node) isNewIncarnation(raftID, nonce uint64, trust peerwire.DiskTrust) bool {
+	return n.recordsIncarnations() && trust != peerwire.DiskTrust_DISK_VERIFIED && n.findIncarnation(raftID).GetNonce() != nonce
 }
 
 // proposeVoterIncarnations appends the incarnations of the voters of a cold start, which no other entry admits.
 func (n *Node) proposeVoterIncarnations(votes tally) {
 	for _, vote := range votes {
 		if raftID := vote.message.GetFrom(); n.isNewIncarnation(raftID, vote.incarnation, vote.trust) {
-			n.raft.Propose(encodeAdmission(&wire.Admission{RaftId: raftID, Nonce: vote.incarnation}))
+			n.raft.Propose(encodeAdmission(&peerwire.Admission{RaftId: raftID, Nonce: vote.incarnation}))
 		}
 	}
 }
@@ -145,13 +146,13 @@ func (n *Node) proposeVoterIncarnations(votes tally) {
 // maybeProposeOwnIncarnation is for the winner of a cold start that applied the upgrade to format 5 only afterwards.
 func (n *Node) maybeProposeOwnIncarnation() {
 	if n.isNewIncarnation(n.identity.RaftId, n.nonce, n.getDiskTrust()) {
-		n.Propose(encodeAdmission(&wire.Admission{RaftId: n.identity.RaftId, Nonce: n.nonce}))
+		n.Propose(encodeAdmission(&peerwire.Admission{RaftId: n.identity.RaftId, Nonce: n.nonce}))
 	}
 }
 
 // recordAppendedIncarnations is called with the entries of each log write, which replace those from their first index on.
 func (n *Node) recordAppendedIncarnations(entries []*raftpb.Entry) {
-	undelivered := slices.DeleteFunc(n.incarnations.undelivered, func(incarnation *wire.Admission) bool {
+	undelivered := slices.DeleteFunc(n.incarnations.undelivered, func(incarnation *peerwire.Admission) bool {
 		return incarnation.Position.Index >= entries[0].GetIndex()
 	})
 	for _, entry := range entries {
@@ -168,15 +169,15 @@ func (n *Node) applyIncarnation(index uint64) []byte {
 	if len(undelivered) == 0 || undelivered[0].Position.Index != index {
 		return nil
 	}
-	isSuperseded := func(earlier *wire.Admission) bool { return earlier.RaftId == undelivered[0].RaftId }
+	isSuperseded := func(earlier *peerwire.Admission) bool { return earlier.RaftId == undelivered[0].RaftId }
 	c.incarnations, n.incarnations.undelivered = append(slices.DeleteFunc(c.incarnations, isSuperseded), undelivered[0]), undelivered[1:]
 	return c.encode()
 }
 
 // detectSupersession stops the node, and returns true, if incarnation succeeds that of its verified disk.
 // incarnation can be nil, and is from a log that is more current than this replica's.
-func (n *Node) detectSupersession(incarnation *wire.Admission) bool {
-	if incarnation.GetRaftId() != n.identity.RaftId || n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
+func (n *Node) detectSupersession(incarnation *peerwire.Admission) bool {
+	if incarnation.GetRaftId() != n.identity.RaftId || n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
 		return false
 	}
 	own := n.findIncarnation(n.identity.RaftId)

@@ -8,17 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // A backup that catches up just before the upgrade to format 5 gets the admission of its start only afterwards.
 func TestLateAdmissionOfThisStartSupersedesNothing(t *testing.T) {
 	const raftID, nonce = 1, 7
-	n := &Node{options: Options{Logger: slog.New(slog.DiscardHandler)}, identity: &wire.Identity{RaftId: raftID}, nonce: nonce}
-	n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
-	position := &wire.LogPosition{Term: 3, Index: 9}
-	require.False(t, n.detectSupersession(&wire.Admission{RaftId: raftID, Nonce: nonce, Position: position}))
-	require.True(t, n.detectSupersession(&wire.Admission{RaftId: raftID, Nonce: nonce + 1, Position: position}))
+	n := &Node{options: Options{Logger: slog.New(slog.DiscardHandler)}, identity: &peerwire.Identity{RaftId: raftID}, nonce: nonce}
+	n.recovery.phase = peerwire.Phase_PHASE_CAUGHT_UP
+	position := &peerwire.LogPosition{Term: 3, Index: 9}
+	require.False(t, n.detectSupersession(&peerwire.Admission{RaftId: raftID, Nonce: nonce, Position: position}))
+	require.True(t, n.detectSupersession(&peerwire.Admission{RaftId: raftID, Nonce: nonce + 1, Position: position}))
 }
 
 // The backup's state still has format 4. If it became verified first, a restart would forget the nonce of the admission.
@@ -26,7 +27,7 @@ func TestBackupBeforeTheUpgradeIsNotVerifiedWithoutItsRecordedIncarnation(t *tes
 	for _, isAnswered := range []bool{false, true} {
 		c := startLockstepCell(t)
 		backup := c.replicas[(slices.Index(c.replicas, c.primary)+1)%len(c.replicas)]
-		backup.recovery.phase, backup.recovery.diskTrust = wire.Phase_PHASE_ADMITTED, wire.DiskTrust_DISK_UNVERIFIED
+		backup.recovery.phase, backup.recovery.diskTrust = peerwire.Phase_PHASE_ADMITTED, peerwire.DiskTrust_DISK_UNVERIFIED
 		backup.recovery.target = logPosition{index: backup.progress.last.index + 1}
 		c.advanceTime(time.Second)
 

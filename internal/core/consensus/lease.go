@@ -6,7 +6,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // RoundID identifies one heartbeat of a primary to all members. It increases strictly within a term.
@@ -53,7 +53,7 @@ func (n *Node) startRound() {
 		}
 		// The term stays 0 for an entry that is truncated, or not yet written, here.
 		matchTerm, _ := n.log.Term(progress.Match)
-		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
+		n.send(receiver, &peerwire.PeerMessage{Heartbeat: &peerwire.Heartbeat{
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
@@ -78,12 +78,12 @@ func (n *Node) updateConfirmedRound() {
 	}
 }
 
-func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
+func (n *Node) receiveHeartbeat(sender *peer, heartbeat *peerwire.Heartbeat) {
 	if heartbeat.To != n.identity.RaftId || n.now < sender.downUntil || !n.acceptsTerm(heartbeat.Term) {
 		return
 	}
 	if heartbeat.Term < n.progress.term {
-		n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{Term: n.progress.term}})
+		n.send(sender, &peerwire.PeerMessage{HeartbeatReply: &peerwire.HeartbeatReply{Term: n.progress.term}})
 		return
 	}
 	if n.detectHeartbeatConflict(heartbeat) {
@@ -106,25 +106,25 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
 	n.progress.replicatedIndex = heartbeat.ReplicatedIndex
 	n.trustPrimary(sender, heartbeat)
-	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
+	n.send(sender, &peerwire.PeerMessage{HeartbeatReply: &peerwire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.getExpectedGap()),
 	}})
 }
 
-// getTruncatedEntryToAnnounce returns wire.Heartbeat.Truncated.
-func (n *Node) getTruncatedEntryToAnnounce(matchTerm uint64) *wire.LogPosition {
+// getTruncatedEntryToAnnounce returns peerwire.Heartbeat.Truncated.
+func (n *Node) getTruncatedEntryToAnnounce(matchTerm uint64) *peerwire.LogPosition {
 	if matchTerm != 0 {
 		return nil
 	}
 	index := n.log.FirstIndex() - 1
 	term, _ := n.log.Term(index) // A concurrent truncation leaves term 0, which no entry has.
-	return &wire.LogPosition{Term: term, Index: index}
+	return &peerwire.LogPosition{Term: term, Index: index}
 }
 
 // findTruncatedCommitIndex returns the last index if the log is a prefix of that up to the committed entry truncated, or else 0.
 // No append can commit those entries, and their checksums can decide a dispute that blocks the snapshot.
-func (n *Node) findTruncatedCommitIndex(truncated *wire.LogPosition) uint64 {
+func (n *Node) findTruncatedCommitIndex(truncated *peerwire.LogPosition) uint64 {
 	if truncated == nil {
 		return 0
 	}
@@ -136,7 +136,7 @@ func (n *Node) findTruncatedCommitIndex(truncated *wire.LogPosition) uint64 {
 
 // verifyMatch checks that the log still holds the last entry that this Raft ID acknowledged to the
 // primary, which the library takes on trust. It returns the index that the heartbeat may commit.
-func (n *Node) verifyMatch(heartbeat *wire.Heartbeat) (commitIndex uint64, isIntact bool) {
+func (n *Node) verifyMatch(heartbeat *peerwire.Heartbeat) (commitIndex uint64, isIntact bool) {
 	if heartbeat.MatchIndex > n.progress.last.index {
 		return 0, false
 	}
@@ -147,7 +147,7 @@ func (n *Node) verifyMatch(heartbeat *wire.Heartbeat) (commitIndex uint64, isInt
 	return min(heartbeat.Commit, heartbeat.MatchIndex), err == nil && term == heartbeat.MatchTerm
 }
 
-func (n *Node) receiveHeartbeatReply(sender *peer, message *wire.PeerMessage) {
+func (n *Node) receiveHeartbeatReply(sender *peer, message *peerwire.PeerMessage) {
 	reply := message.HeartbeatReply
 	n.raiseTerm(reply.Term)
 	if n.leadership == nil || reply.Term != n.progress.term || reply.Round == 0 || !n.AcceptsHeartbeatReply(message) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -13,12 +14,12 @@ import (
 const maxAncestorCount = 128
 
 // ListAliasIDs returns GatewayStatus.AliasIds of the cell of genesis. membership may be nil.
-func ListAliasIDs(genesis *wire.Genesis, membership *wire.Membership) []uint64 {
+func ListAliasIDs(genesis *peerwire.Genesis, membership *peerwire.Membership) []uint64 {
 	return appendMissingIDs(listVoterIDs(genesis.GetMembership()), listVoterIDs(membership))
 }
 
 // ListLineageIDs returns the IDs of the cell of genesis and of its ancestors, or none if genesis is nil.
-func ListLineageIDs(genesis *wire.Genesis) []uint64 {
+func ListLineageIDs(genesis *peerwire.Genesis) []uint64 {
 	if genesis == nil {
 		return nil
 	}
@@ -29,11 +30,11 @@ func ListLineageIDs(genesis *wire.Genesis) []uint64 {
 // voterIDs and lineageIDs.
 func EncodeRestoredConfiguration(voterIDs, lineageIDs []uint64) []byte {
 	ancestorIDs := appendMissingIDs(slices.Clone(voterIDs), lineageIDs)
-	return wire.AppendMessage(nil, &wire.Configuration{AncestorIds: ancestorIDs[:min(len(ancestorIDs), maxAncestorCount)]})
+	return wire.AppendMessage(nil, &peerwire.Configuration{AncestorIds: ancestorIDs[:min(len(ancestorIDs), maxAncestorCount)]})
 }
 
 func listStoredAncestorIDs(data []byte) []uint64 {
-	var stored wire.Configuration
+	var stored peerwire.Configuration
 	_ = stored.UnmarshalVT(data) // restoreConfiguration reports the error.
 	return stored.AncestorIds
 }
@@ -48,4 +49,4 @@ func appendMissingIDs(ids, addedIDs []uint64) []uint64 {
 }
 
 // Genesis returns nil until the replica belongs to a cell. The result is never modified.
-func (n *Node) Genesis() *wire.Genesis { return n.identity.GetGenesis() }
+func (n *Node) Genesis() *peerwire.Genesis { return n.identity.GetGenesis() }

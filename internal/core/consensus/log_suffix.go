@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // An unverified voter refuses every log that is less current than one of which it has heard. If the holder of that log
@@ -37,7 +37,7 @@ type suffixRequest struct {
 }
 
 func (n *Node) maySendLogSuffix() bool {
-	return n.isElecting() && !n.IsWriting() && n.now >= n.recovery.absentVoterDeadline && n.getDiskTrust() != wire.DiskTrust_DISK_OUTDATED &&
+	return n.isElecting() && !n.IsWriting() && n.now >= n.recovery.absentVoterDeadline && n.getDiskTrust() != peerwire.DiskTrust_DISK_OUTDATED &&
 		!n.getElectionVoters().hasTrustedQuorum(n.collectElectorate().getTrust)
 }
 
@@ -48,7 +48,7 @@ func (n *Node) maybeSendLogSuffixes() {
 	}
 	for _, receiver := range n.directory.peers {
 		status := n.getCurrentStatus(receiver)
-		if !status.GetElecting() || status.DiskTrust == wire.DiskTrust_DISK_VERIFIED || !n.mayBeVoter(receiver) ||
+		if !status.GetElecting() || status.DiskTrust == peerwire.DiskTrust_DISK_VERIFIED || !n.mayBeVoter(receiver) ||
 			receiver.sentSuffix.index == status.LastIndex && n.now < receiver.sentSuffix.retryAt {
 			continue
 		}
@@ -59,7 +59,7 @@ func (n *Node) maybeSendLogSuffixes() {
 // maybeRequestOwnLogSuffixes is for a verified voter in a cold start that needs unverified ones. A more current log keeps
 // it from campaigning, and its own can keep the others from it.
 func (n *Node) maybeRequestOwnLogSuffixes() {
-	if !n.isElecting() || n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED || n.now < n.exchange.nextSuffixRequest {
+	if !n.isElecting() || n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED || n.now < n.exchange.nextSuffixRequest {
 		return
 	}
 	if electors, voters := n.collectElectorate(), n.getElectionVoters(); voters.contains(n.identity.RaftId) &&

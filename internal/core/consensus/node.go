@@ -16,7 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
@@ -27,7 +27,7 @@ var ErrDataLoss = errors.New("known data loss")
 // Effects receives the I/O that a Node requests. No method may block or call back into the Node.
 type Effects interface {
 	// Send transmits message at most once.
-	Send(peer string, message *wire.PeerMessage)
+	Send(peer string, message *peerwire.PeerMessage)
 	// SetPeers replaces the addresses of the other replicas.
 	SetPeers(addressByName map[string]string)
 	// Persist queues a MsgStorageAppend. The caller completes them in order, with Node.FinishPersist.
@@ -38,7 +38,7 @@ type Effects interface {
 	// ReadLog reads entries from the disk, then calls Node.FinishLogRead.
 	ReadLog(request LogRead)
 	// SendSnapshot streams header and the current state to peer, then calls Node.FinishSnapshot.
-	SendSnapshot(peer string, header *wire.PeerMessage)
+	SendSnapshot(peer string, header *peerwire.PeerMessage)
 }
 
 // Options are the operator's settings for one replica.
@@ -55,19 +55,19 @@ type Options struct {
 
 // StoredState is what a replica found on its disk.
 type StoredState struct {
-	Identity *wire.Identity
+	Identity *peerwire.Identity
 	// Log holds the entry at AppliedIndex, or starts right after it.
 	Log          raftlog.MemoryView
 	AppliedIndex uint64
-	// Configuration is the encoded wire.Configuration at AppliedIndex.
+	// Configuration is the encoded peerwire.Configuration at AppliedIndex.
 	Configuration []byte
 	// Incarnations holds the results of DecodeIncarnation for the entries after AppliedIndex.
-	Incarnations []*wire.Admission
+	Incarnations []*peerwire.Admission
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
 	// IsRestored is set if it does.
 	IsRestored bool
-	DiskTrust  wire.DiskTrust
+	DiskTrust  peerwire.DiskTrust
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
 	ReplacesMember bool
 	// EarlierCounterOffset is the highest counter offset of those cells.
@@ -81,7 +81,7 @@ type StoredState struct {
 type Node struct {
 	options  Options
 	effects  Effects
-	identity *wire.Identity
+	identity *peerwire.Identity
 	nonce    uint64
 	log      raftlog.MemoryView
 	logReads logReads
@@ -133,9 +133,9 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 	n.election.notBefore = n.election.promiseUntil
 	n.recovery.diskTrust, n.recovery.absentVoterDeadline = stored.DiskTrust, now+absentVoterTimeout
 	if stored.Identity.GetGenesis() != nil {
-		n.recovery.phase = wire.Phase_PHASE_RECOVERING
+		n.recovery.phase = peerwire.Phase_PHASE_RECOVERING
 		if defect.IsEnabled(defect.SkipAdmission) {
-			n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
+			n.recovery.phase = peerwire.Phase_PHASE_CAUGHT_UP
 		}
 	}
 	n.incarnations.undelivered = stored.Incarnations
@@ -171,7 +171,7 @@ func (n *Node) Advance(now time.Duration) {
 }
 
 // Step processes a consensus message from the replica called name.
-func (n *Node) Step(name string, message *wire.PeerMessage) {
+func (n *Node) Step(name string, message *peerwire.PeerMessage) {
 	if n.stopReason != nil || name == n.options.Name {
 		return
 	}
@@ -196,7 +196,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	}
 }
 
-func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.PeerMessage) {
+func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *peerwire.PeerMessage) {
 	if message.GetTo() != n.identity.RaftId {
 		return
 	}
@@ -298,7 +298,7 @@ func (n *Node) ReportDataLoss(format string, arguments ...any) {
 // CellID returns 0 until the replica belongs to a cell.
 func (n *Node) CellID() uint64 { return n.identity.GetGenesis().GetCellId() }
 
-func (n *Node) send(receiver *peer, message *wire.PeerMessage) {
+func (n *Node) send(receiver *peer, message *peerwire.PeerMessage) {
 	message.CellId, message.FromId, message.Incarnation = n.CellID(), n.identity.RaftId, n.getOwnIncarnation()
 	n.effects.Send(receiver.name, message)
 }

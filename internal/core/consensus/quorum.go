@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/defect"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // hasTrustedQuorum reports whether the answers of some voters can elect a primary although a disk is
@@ -16,9 +16,9 @@ import (
 //   - n - majority + 2 disks that are no detected copies. These share two voters with every majority,
 //     so one of them remembers each vote and each committed entry;
 //   - all n.
-func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) wire.DiskTrust) bool {
+func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) peerwire.DiskTrust) bool {
 	return !slices.ContainsFunc(v, func(set []uint64) bool {
-		countUpTo := func(limit wire.DiskTrust) int {
+		countUpTo := func(limit peerwire.DiskTrust) int {
 			return countPresent(set, func(raftID uint64) bool { return getTrust(raftID) <= limit })
 		}
 		majority := len(set)/2 + 1
@@ -26,19 +26,19 @@ func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) wire.DiskTrust)
 		if defect.IsEnabled(defect.ElectUnverifiedMajority) {
 			unverifiedQuorum = majority
 		}
-		return countUpTo(wire.DiskTrust_DISK_CONFIRMED) < majority &&
-			countUpTo(wire.DiskTrust_DISK_UNVERIFIED) < unverifiedQuorum &&
-			countUpTo(wire.DiskTrust_DISK_COPIED) < len(set)
+		return countUpTo(peerwire.DiskTrust_DISK_CONFIRMED) < majority &&
+			countUpTo(peerwire.DiskTrust_DISK_UNVERIFIED) < unverifiedQuorum &&
+			countUpTo(peerwire.DiskTrust_DISK_COPIED) < len(set)
 	})
 }
 
 // answer is a granted vote or an acknowledgement, with the trust in its sender's disk at that time.
 type answer struct {
 	message *raftpb.Message
-	trust   wire.DiskTrust
+	trust   peerwire.DiskTrust
 	// incarnation and fences are set only in a vote.
 	incarnation uint64
-	fences      []*wire.Fence
+	fences      []*peerwire.Fence
 }
 
 // tally holds the latest answer of each replica in one term, until they are a trusted quorum. The
@@ -51,15 +51,15 @@ func (t tally) findSender(raftID uint64) int {
 
 func (t tally) contains(raftID uint64) bool { return t.findSender(raftID) >= 0 }
 
-func (t tally) getTrust(raftID uint64) wire.DiskTrust {
+func (t tally) getTrust(raftID uint64) peerwire.DiskTrust {
 	if index := t.findSender(raftID); index >= 0 {
 		return t[index].trust
 	}
-	return wire.DiskTrust_DISK_OUTDATED
+	return peerwire.DiskTrust_DISK_OUTDATED
 }
 
 func (t tally) isVerified(raftID uint64) bool {
-	return t.getTrust(raftID) == wire.DiskTrust_DISK_VERIFIED
+	return t.getTrust(raftID) == peerwire.DiskTrust_DISK_VERIFIED
 }
 
 func (t *tally) addAnswer(latest answer) {
@@ -101,14 +101,14 @@ func (n *Node) AwaitsColdStartCommit() bool {
 
 // receivePeerAcknowledgement processes the MsgAppResp in encoded. An incarnation that does not count yet can
 // acknowledge only the entries of an election, for which its disk is a possibly old one.
-func (n *Node) receivePeerAcknowledgement(message *raftpb.Message, encoded *wire.PeerMessage) {
+func (n *Node) receivePeerAcknowledgement(message *raftpb.Message, encoded *peerwire.PeerMessage) {
 	if message.GetTerm() == n.progress.term && !message.GetReject() && message.GetIndex() > n.progress.last.index {
 		return // The index is from a lost history with the same term.
 	}
 	trust := encoded.Raft.DiskTrust
 	if !n.isCounted(encoded) {
 		first := n.leadership.firstCommit
-		if first == nil || trust == wire.DiskTrust_DISK_VERIFIED {
+		if first == nil || trust == peerwire.DiskTrust_DISK_VERIFIED {
 			return
 		}
 		if !message.GetReject() {
@@ -119,7 +119,7 @@ func (n *Node) receivePeerAcknowledgement(message *raftpb.Message, encoded *wire
 }
 
 // receiveAcknowledgement processes a MsgAppResp, which can be the primary's own.
-func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTrust) {
+func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust peerwire.DiskTrust) {
 	l := n.leadership
 	if l == nil || l.firstCommit == nil || message.GetTerm() != n.progress.term ||
 		message.GetReject() || message.GetIndex() < l.firstCommit.firstIndex {
@@ -138,7 +138,7 @@ func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTr
 		for _, held := range first.acknowledgements {
 			n.stepRaft(held.message)
 		}
-	} else if trust == wire.DiskTrust_DISK_VERIFIED && !n.acceptsLateVotes() || n.commitsOnAnyMajority(first.votes) {
+	} else if trust == peerwire.DiskTrust_DISK_VERIFIED && !n.acceptsLateVotes() || n.commitsOnAnyMajority(first.votes) {
 		n.stepRaft(message)
 	}
 }

@@ -2,17 +2,17 @@ package consensus
 
 import (
 	"github.com/rookline/lockcell/internal/base/defect"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // AnswerRead returns the reply to a gateway's request, which has arrived before the latest Advance. It returns nil
 // on a primary that has not committed an entry of its term, and on a replica that is not admitted, whose disk may have
 // lost a later term.
-func (n *Node) AnswerRead(request *wire.ReadIndex) *wire.ReadIndex {
-	reply := &wire.ReadIndex{GatewayNonce: request.GatewayNonce, Sequence: request.Sequence, RaftId: n.identity.RaftId, Term: n.progress.term}
+func (n *Node) AnswerRead(request *peerwire.ReadIndex) *peerwire.ReadIndex {
+	reply := &peerwire.ReadIndex{GatewayNonce: request.GatewayNonce, Sequence: request.Sequence, RaftId: n.identity.RaftId, Term: n.progress.term}
 	reply.Incarnation = n.getOwnIncarnation()
 	switch l := n.leadership; {
-	case n.stopReason != nil, n.recovery.phase < wire.Phase_PHASE_ADMITTED:
+	case n.stopReason != nil, n.recovery.phase < peerwire.Phase_PHASE_ADMITTED:
 		return nil
 	case l == nil:
 		return reply

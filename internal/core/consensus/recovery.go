@@ -3,7 +3,7 @@ package consensus
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // recovery is the state of admission. A replica whose disk was rolled back has forgotten votes and
@@ -12,9 +12,9 @@ import (
 // it ever acknowledged, and outdates every candidate for which it ever voted. It votes once it
 // holds that entry. The one exception is a cold start; see electorate.
 type recovery struct {
-	phase wire.Phase
+	phase peerwire.Phase
 	// diskTrust applies until the replica has caught up.
-	diskTrust wire.DiskTrust
+	diskTrust peerwire.DiskTrust
 	// absentVoterDeadline ends the wait for voters that have not answered this start.
 	absentVoterDeadline time.Duration
 	// target is what must be delivered to catch up: the admission entry's index, or any entry of the
@@ -37,7 +37,7 @@ type admission struct {
 }
 
 // IsCaughtUp reports whether the replica may vote and serve local reads.
-func (n *Node) IsCaughtUp() bool { return n.recovery.phase == wire.Phase_PHASE_CAUGHT_UP }
+func (n *Node) IsCaughtUp() bool { return n.recovery.phase == peerwire.Phase_PHASE_CAUGHT_UP }
 
 // IsAdmissionCommitted reports whether the cell has committed an admission entry for this start.
 func (n *Node) IsAdmissionCommitted() bool { return n.recovery.target.index != 0 }
@@ -47,9 +47,9 @@ func (n *Node) IsRecoveryDurable() bool {
 	return n.IsCaughtUp() && n.progress.appliedIndex >= n.recovery.caughtUpIndex
 }
 
-func (n *Node) getDiskTrust() wire.DiskTrust {
+func (n *Node) getDiskTrust() peerwire.DiskTrust {
 	if n.IsCaughtUp() {
-		return wire.DiskTrust_DISK_VERIFIED
+		return peerwire.DiskTrust_DISK_VERIFIED
 	}
 	return n.recovery.diskTrust
 }
@@ -60,12 +60,12 @@ func (n *Node) acceptsTerm(term uint64) bool {
 	if term == n.recovery.coldStartTerm && term != 0 {
 		n.admit(logPosition{term: term})
 	}
-	return n.recovery.phase >= wire.Phase_PHASE_ADMITTED
+	return n.recovery.phase >= peerwire.Phase_PHASE_ADMITTED
 }
 
 func (n *Node) admit(target logPosition) {
-	if n.recovery.phase == wire.Phase_PHASE_RECOVERING {
-		n.recovery.phase, n.recovery.target = wire.Phase_PHASE_ADMITTED, target
+	if n.recovery.phase == peerwire.Phase_PHASE_RECOVERING {
+		n.recovery.phase, n.recovery.target = peerwire.Phase_PHASE_ADMITTED, target
 		n.options.Logger.Info("admitted", "cold_start", target.term != 0, "last_index", n.progress.last.index)
 		n.maybeFinishRecovery(n.recovery.delivered)
 	}
@@ -74,14 +74,14 @@ func (n *Node) admit(target logPosition) {
 func (n *Node) maybeFinishRecovery(delivered logPosition) {
 	n.recovery.delivered = delivered
 	target := n.recovery.target
-	if n.recovery.phase == wire.Phase_PHASE_ADMITTED && delivered.term >= target.term && delivered.index >= target.index && n.isOwnIncarnationDelivered() {
-		n.recovery.phase, n.recovery.caughtUpIndex = wire.Phase_PHASE_CAUGHT_UP, delivered.index
+	if n.recovery.phase == peerwire.Phase_PHASE_ADMITTED && delivered.term >= target.term && delivered.index >= target.index && n.isOwnIncarnationDelivered() {
+		n.recovery.phase, n.recovery.caughtUpIndex = peerwire.Phase_PHASE_CAUGHT_UP, delivered.index
 		n.options.Logger.Info("caught up", "index", delivered.index)
 	}
 }
 
 // continueRecovery processes what a peer's status says about this replica.
-func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
+func (n *Node) continueRecovery(status *peerwire.PeerStatus, isFirstAnswer bool) {
 	self := FindMember(n.directory.membership, n.options.Name)
 	if self != nil && !hasRaftID(self, n.identity.RaftId) && n.progress.last.index > 0 {
 		n.ReportDataLoss("membership version %d has replaced Raft ID %016x", n.directory.membership.Version, n.identity.RaftId)
@@ -117,14 +117,14 @@ func (n *Node) maybeProposeAdmission(requester *peer) {
 	if l == nil || !hasRaftID(FindMember(n.configuration.membership, requester.name), requester.raftID) {
 		return
 	}
-	entry := &wire.Admission{Name: requester.name, Nonce: status.Nonce}
-	if status.Phase != wire.Phase_PHASE_UNINITIALIZED && n.isNewIncarnation(requester.raftID, status.Nonce, status.DiskTrust) {
+	entry := &peerwire.Admission{Name: requester.name, Nonce: status.Nonce}
+	if status.Phase != peerwire.Phase_PHASE_UNINITIALIZED && n.isNewIncarnation(requester.raftID, status.Nonce, status.DiskTrust) {
 		// A requester that became verified without the entry would, after a restart, take it for that of a clone.
 		if !status.RecordsIncarnations || !n.maySupersede(requester) {
 			return
 		}
 		entry.RaftId = requester.raftID
-	} else if status.Phase != wire.Phase_PHASE_RECOVERING || l.admissions[requester.name].nonce == status.Nonce {
+	} else if status.Phase != peerwire.Phase_PHASE_RECOVERING || l.admissions[requester.name].nonce == status.Nonce {
 		return
 	}
 	l.getFollower(requester.raftID).caughtUp = false
@@ -145,7 +145,7 @@ func (n *Node) maySupersede(requester *peer) bool {
 }
 
 func (n *Node) applyAdmission(index uint64, data []byte) {
-	var entry wire.Admission
+	var entry peerwire.Admission
 	if n.leadership == nil || entry.UnmarshalVT(data) != nil || n.leadership.admissions[entry.Name].nonce != entry.Nonce {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -40,12 +41,12 @@ func (n *Node) repairMembership() {
 	}
 }
 
-func (n *Node) repairMember(member *wire.Member) {
+func (n *Node) repairMember(member *peerwire.Member) {
 	running := n.directory.peerByName[member.Name]
 	status := n.getCurrentStatus(running)
-	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
+	updated := &peerwire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
 	switch {
-	case status.GetPhase() != wire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
+	case status.GetPhase() != peerwire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
 		if status.EchoSequence <= running.startSequence {
 			return // A delayed status of an erased start would displace the learner that succeeded it.
 		}
@@ -71,22 +72,22 @@ func newChange(kind raftpb.ConfChangeType, raftID uint64) *raftpb.ConfChangeSing
 	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: &raftID}
 }
 
-func (n *Node) listMembersExcept(name string) []*wire.Member {
+func (n *Node) listMembersExcept(name string) []*peerwire.Member {
 	return slices.DeleteFunc(slices.Clone(n.configuration.membership.Members),
-		func(member *wire.Member) bool { return member.Name == name })
+		func(member *peerwire.Member) bool { return member.Name == name })
 }
 
 // proposeMember proposes to add member, or to replace the member of the same name.
-func (n *Node) proposeMember(member *wire.Member, changes ...*raftpb.ConfChangeSingle) {
+func (n *Node) proposeMember(member *peerwire.Member, changes ...*raftpb.ConfChangeSingle) {
 	members := append(n.listMembersExcept(member.Name), member)
-	slices.SortFunc(members, func(a, b *wire.Member) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(members, func(a, b *peerwire.Member) int { return strings.Compare(a.Name, b.Name) })
 	n.proposeConfiguration(members, changes...)
 }
 
 // proposeConfiguration proposes members with changes. Several changes enter a joint configuration,
 // and none leaves it.
-func (n *Node) proposeConfiguration(members []*wire.Member, changes ...*raftpb.ConfChangeSingle) {
-	membership := &wire.Membership{Version: n.configuration.membership.Version + 1, Members: members}
+func (n *Node) proposeConfiguration(members []*peerwire.Member, changes ...*raftpb.ConfChangeSingle) {
+	membership := &peerwire.Membership{Version: n.configuration.membership.Version + 1, Members: members}
 	change := &raftpb.ConfChangeV2{Changes: changes}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -26,7 +27,7 @@ func (n *Node) Status() *wire.ReplicaStatus {
 		entry.LostData = status.Primary == "" && n.hasLostData(member)
 		entry.NewPeerAddress = n.findNewAddress(member)
 		if peerStatus := n.getCurrentStatus(n.directory.peerByName[member.Name]); peerStatus != nil && status.Primary == "" {
-			entry.Answers = peerStatus.Phase != wire.Phase_PHASE_UNINITIALIZED
+			entry.Answers = peerStatus.Phase != peerwire.Phase_PHASE_UNINITIALIZED
 		}
 		if n.leadership == nil {
 			continue
@@ -52,7 +53,7 @@ func (n *Node) Status() *wire.ReplicaStatus {
 }
 
 // hasLostData reports whether member runs under a Raft ID that the membership lacks, as it does on an empty disk.
-func (n *Node) hasLostData(member *wire.Member) bool {
+func (n *Node) hasLostData(member *peerwire.Member) bool {
 	if member.Name == n.options.Name {
 		return !hasRaftID(member, n.identity.RaftId)
 	}
@@ -64,7 +65,7 @@ func (n *Node) hasLostData(member *wire.Member) bool {
 }
 
 // findUnaddressedMessage returns a recent status from a process that has the name of member and gets none of its messages, or nil.
-func (n *Node) findUnaddressedMessage(member *wire.Member) *wire.PeerMessage {
+func (n *Node) findUnaddressedMessage(member *peerwire.Member) *peerwire.PeerMessage {
 	source := n.directory.peerByName[member.Name]
 	if source == nil || source.unaddressed == nil || !n.isRecent(source.unaddressedAt) ||
 		source.unaddressed.Status.Nonce == source.status.GetNonce() || source.unaddressed.Status.PeerAddress == member.PeerAddress {
@@ -74,7 +75,7 @@ func (n *Node) findUnaddressedMessage(member *wire.Member) *wire.PeerMessage {
 }
 
 // findNewAddress returns the address that member reports, if it differs from the one at which member receives nothing.
-func (n *Node) findNewAddress(member *wire.Member) string {
+func (n *Node) findNewAddress(member *peerwire.Member) string {
 	source := n.directory.peerByName[member.Name]
 	if other := n.findUnaddressedMessage(member); other != nil && !n.hasRecentStatus(source) {
 		return other.Status.PeerAddress
@@ -97,7 +98,7 @@ func (n *Node) GetMajorityValue(getValue func(raftID uint64, isSelf bool) uint64
 
 func (n *Node) getRole() string {
 	switch {
-	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
+	case n.recovery.phase == peerwire.Phase_PHASE_UNINITIALIZED:
 		return wire.RoleUninitialized
 	case n.leadership != nil && n.leadership.hasCommitted:
 		return wire.RolePrimary
@@ -113,7 +114,7 @@ func (n *Node) getRole() string {
 // describeProblem returns why the replica is not a caught-up voter or gateway-only member with a primary, or "".
 func (n *Node) describeProblem() string {
 	switch {
-	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
+	case n.recovery.phase == peerwire.Phase_PHASE_UNINITIALIZED:
 		return n.describeMissingCell()
 	case n.directory.membership != nil && FindMember(n.directory.membership, n.options.Name) == nil:
 		return "the replica was removed from the cell: stop it, or run `lockcell member add`"
@@ -127,9 +128,9 @@ func (n *Node) describeProblem() string {
 		return n.describeConfirmationNeed()
 	case n.describeFencedVoter() != "":
 		return n.describeFencedVoter()
-	case !n.hasPrimary() && n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED:
+	case !n.hasPrimary() && n.getDiskTrust() >= peerwire.DiskTrust_DISK_COPIED:
 		return "no primary; " + n.describeDisk() + n.describePeers()
-	case n.recovery.phase == wire.Phase_PHASE_RECOVERING:
+	case n.recovery.phase == peerwire.Phase_PHASE_RECOVERING:
 		return "no primary has admitted the replica since it started" + n.describePeers()
 	case !n.hasPrimary():
 		return "no primary" + n.describePeers()

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // An operator replaces the next disk once a replica is ready. In a joint configuration that would
@@ -14,8 +14,8 @@ import (
 func TestReplacementIsNotReadyInJointConfiguration(t *testing.T) {
 	describeProblem := func(raftID uint64, outgoing ...uint64) string {
 		node := &Node{
-			identity:      &wire.Identity{RaftId: raftID},
-			recovery:      recovery{phase: wire.Phase_PHASE_CAUGHT_UP},
+			identity:      &peerwire.Identity{RaftId: raftID},
+			recovery:      recovery{phase: peerwire.Phase_PHASE_CAUGHT_UP},
 			progress:      logProgress{last: logPosition{term: 1, index: 1}},
 			detector:      detector{primary: new(peer)},
 			configuration: newConfiguration(nil, &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: outgoing}, nil),

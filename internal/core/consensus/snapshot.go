@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // getSnapshotIndex is raftadapter.Config.GetSnapshotIndex.
@@ -32,14 +32,14 @@ func (n *Node) startSnapshot(message *raftpb.Message) {
 }
 
 // FinishSnapshot reports the end of a transfer from Effects.SendSnapshot.
-func (n *Node) FinishSnapshot(header *wire.PeerMessage, succeeded bool) {
+func (n *Node) FinishSnapshot(header *peerwire.PeerMessage, succeeded bool) {
 	if header.Raft.Term == n.progress.term {
 		n.raft.ReportSnapshot(header.Raft.To, succeeded)
 	}
 }
 
 // AcceptsSnapshot reports whether a transfer that starts with header is meant for this replica.
-func (n *Node) AcceptsSnapshot(header *wire.PeerMessage) bool {
+func (n *Node) AcceptsSnapshot(header *peerwire.PeerMessage) bool {
 	message := header.GetRaft()
 	return n.stopReason == nil && header.CellId == n.CellID() && message.GetTo() == n.identity.RaftId &&
 		raftpb.MessageType(message.GetType()) == raftpb.MsgSnap &&

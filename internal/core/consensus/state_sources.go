@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // This file answers the questions of package replica about the other copies of the state.
 
 // Membership returns the newest known membership, or nil. It must not be modified.
-func (n *Node) Membership() *wire.Membership { return n.directory.membership }
+func (n *Node) Membership() *peerwire.Membership { return n.directory.membership }
 
 // RaftID returns the Raft ID of this replica.
 func (n *Node) RaftID() uint64 { return n.identity.GetRaftId() }
@@ -49,8 +49,8 @@ func (n *Node) AwaitsRecoveringVoter() bool {
 		if status == nil || status.Nonce == source.awaitedStatus.GetNonce() && status.Phase == source.awaitedStatus.GetPhase() {
 			return false
 		}
-		return (status.Phase == wire.Phase_PHASE_RECOVERING || status.Phase == wire.Phase_PHASE_ADMITTED) && n.IsVoter(source.raftID) &&
-			status.DiskTrust != wire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
+		return (status.Phase == peerwire.Phase_PHASE_RECOVERING || status.Phase == peerwire.Phase_PHASE_ADMITTED) && n.IsVoter(source.raftID) &&
+			status.DiskTrust != peerwire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
 	})
 }
 
@@ -70,6 +70,6 @@ func (n *Node) HasAnswered(name string) bool {
 func (n *Node) StatusSequence() uint64 { return n.exchange.sequence }
 
 // IsSentAfter reports whether a peer sent status after it had received a status of this start that follows ownSequence.
-func (n *Node) IsSentAfter(status *wire.PeerStatus, ownSequence uint64) bool {
+func (n *Node) IsSentAfter(status *peerwire.PeerStatus, ownSequence uint64) bool {
 	return status.EchoNonce == n.nonce && status.EchoSequence > ownSequence
 }

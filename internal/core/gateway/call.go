@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ const (
 // The exported fields are constant.
 type Client struct {
 	// Caller is nil without TLS, and then has every permission.
-	Caller *wire.Caller
+	Caller *logwire.Caller
 	// AccountName, if not empty, makes HTTP requests share their credit.
 	AccountName string
 	// ExecutesReads makes the point reads of an HTTP request go to Effects.ExecuteRead, like those of a connection.
@@ -180,12 +181,12 @@ func (g *Gateway) submitIfAdministrator(call *router.Call) {
 }
 
 // startRead submits a linearizable read of the gateway's own.
-func (g *Gateway) startRead(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
+func (g *Gateway) startRead(request *wire.Request, caller *logwire.Caller, done func(*wire.Response)) {
 	g.submit(&router.Call{Request: request, Caller: caller, Done: done})
 }
 
 // readUsage reads the cell's position. It fails unless administrator is nil or has the admin permission.
-func (g *Gateway) readUsage(administrator *wire.Caller, done func(*wire.Response)) {
+func (g *Gateway) readUsage(administrator *logwire.Caller, done func(*wire.Response)) {
 	g.startRead(&wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{RequireAdmin: true}}}, administrator, done)
 }
 

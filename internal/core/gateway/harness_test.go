@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -51,7 +52,7 @@ func newHarness(t *testing.T, limits Limits) *harness {
 	h.Gateway = New(limits, func(call *router.Call) { h.routed = append(h.routed, call) }, h)
 	h.SetMachine(machine)
 	h.SetStatus(&wire.GatewayStatus{Serving: true})
-	h.Publish(h.applyEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}), true)
+	h.Publish(h.applyEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1000}}), true)
 	t.Cleanup(func() {
 		for _, c := range h.clients {
 			h.Disconnect(&c.Client)
@@ -88,7 +89,7 @@ func (h *harness) OpenBackup(Origin, uint64) io.ReadCloser {
 	return io.NopCloser(strings.NewReader(h.backupContent))
 }
 
-func (h *harness) applyEntry(entry *wire.Entry) *state.Output {
+func (h *harness) applyEntry(entry *logwire.Entry) *state.Output {
 	output, err := h.machine.Apply([]state.Entry{{Index: h.machine.Position().Index + 1, Term: 1, Body: entry}}, 1)
 	require.NoError(h.t, err)
 	return &output
@@ -96,7 +97,7 @@ func (h *harness) applyEntry(entry *wire.Entry) *state.Output {
 
 // applyRequest leaves the output unconfirmed.
 func (h *harness) applyRequest(request *wire.Request) *state.Output {
-	return h.applyEntry(&wire.Entry{Batches: []*wire.CommandBatch{{GatewayNonce: 1, Commands: []*wire.Command{{Token: 1, Request: request}}}}})
+	return h.applyEntry(&logwire.Entry{Batches: []*logwire.CommandBatch{{GatewayNonce: 1, Commands: []*logwire.Command{{Token: 1, Request: request}}}}})
 }
 
 func (h *harness) mutate(request *wire.Request) *wire.Response {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -156,7 +157,7 @@ func (g *Gateway) finishWork(open openRead, failure *wire.Error) (isOpen bool) {
 }
 
 // synchronizeState calls start with the result of readUsage, once the served state is at least as new.
-func (g *Gateway) synchronizeState(open openRead, administrator *wire.Caller, start func(usage *wire.Response)) {
+func (g *Gateway) synchronizeState(open openRead, administrator *logwire.Caller, start func(usage *wire.Response)) {
 	open.getState().isBusy = true
 	g.readUsage(administrator, func(usage *wire.Response) {
 		if usage.Error != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -86,7 +87,7 @@ func (g *Gateway) admitOpenRead(c *Client, kind budget, request *wire.Request) *
 }
 
 // isOpenReadPermitted uses the confirmed rules, because the check of the request itself follows its admission.
-func (g *Gateway) isOpenReadPermitted(caller *wire.Caller, request *wire.Request) bool {
+func (g *Gateway) isOpenReadPermitted(caller *logwire.Caller, request *wire.Request) bool {
 	switch watch, wait := request.GetWatch(), request.GetWaitLock(); {
 	case g.rules == nil:
 		return false

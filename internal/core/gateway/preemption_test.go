@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ func (h *harness) setRootRule(principal string, permissions uint32) {
 
 func (h *harness) connectAs(principal string) *testClient {
 	c := h.connect()
-	c.Caller = &wire.Caller{Principal: principal}
+	c.Caller = &logwire.Caller{Principal: principal}
 	return c
 }
 

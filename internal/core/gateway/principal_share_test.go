@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ func newSharedHarness(t *testing.T) *harness {
 // sendWritesAs returns the new connection on which it has sent the writes.
 func (h *harness) sendWritesAs(principal string, writeCount int) *testClient {
 	c := h.connect()
-	c.Caller = &wire.Caller{Principal: principal}
+	c.Caller = &logwire.Caller{Principal: principal}
 	for range writeCount {
 		c.send(newPut(1, "/a"))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -16,7 +17,7 @@ func TestRulesOfAnEmptiedStateDenyNoWatch(t *testing.T) {
 	rule := &wire.AclRule{Path: "/", Principal: "reader", Permissions: wire.PermissionRead}
 	require.Nil(t, h.mutate(&wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}}).Error)
 	c := h.connect()
-	c.Caller = &wire.Caller{Principal: "reader"}
+	c.Caller = &logwire.Caller{Principal: "reader"}
 	require.Nil(t, c.call(newWatch(&wire.Watch{Path: "/", Recursive: true})).Error)
 
 	empty, err := state.Open(kv.NewMemoryStore())

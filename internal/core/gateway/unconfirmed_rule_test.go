@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ func newReaderRule(permissions uint32) *wire.Request {
 
 func (h *harness) connectReader() *testClient {
 	c := h.connect()
-	c.Caller = &wire.Caller{Principal: "reader"}
+	c.Caller = &logwire.Caller{Principal: "reader"}
 	return c
 }
 

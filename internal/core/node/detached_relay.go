@@ -5,7 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // detachedPrimaryTimeout is the silence after which a node without a replica forgets the primary.
@@ -21,7 +21,7 @@ func (s StoredCell) applyTo(n *Node) {
 }
 
 // followHeartbeat lets a node whose storage has failed relay its requests. A deposed primary answers none of them.
-func (n *Node) followHeartbeat(peer string, message *wire.PeerMessage) {
+func (n *Node) followHeartbeat(peer string, message *peerwire.PeerMessage) {
 	heartbeat := message.Heartbeat
 	if heartbeat == nil || message.CellId != n.cellID || heartbeat.Term < n.view.Term {
 		return

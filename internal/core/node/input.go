@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // Input is an argument of Node.Step.
@@ -12,7 +12,7 @@ type Input interface{ applyTo(n *Node) }
 // Message is a message from the replica called Peer.
 type Message struct {
 	Peer string
-	Body *wire.PeerMessage
+	Body *peerwire.PeerMessage
 }
 
 func (m Message) applyTo(n *Node) {

@@ -11,13 +11,14 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Effects receives the outputs of a Node, during a round. No method may block or call back into the Node.
 type Effects interface {
 	// Send transmits message to another replica, at most once. The driver may hold it until the round ends.
-	Send(peer string, message *wire.PeerMessage)
+	Send(peer string, message *peerwire.PeerMessage)
 	// CountQueuedBytes is router.Effects.CountQueuedBytes.
 	CountQueuedBytes(peer string) int
 	// SetPeers replaces the addresses of the other replicas.
@@ -48,7 +49,7 @@ type Node struct {
 	// replica is nil while the data directory is being opened or replaced. cellID, genesis and machine outlive it.
 	replica *Replica
 	cellID  uint64
-	genesis *wire.Genesis
+	genesis *peerwire.Genesis
 	machine *state.Machine
 	// lastCellID is the latest cellID that was not 0.
 	lastCellID uint64
@@ -68,7 +69,7 @@ type Node struct {
 	isRetiring   bool
 	// aliasIDs are those of the latest status, and were derived from aliasMembership.
 	aliasIDs        []uint64
-	aliasMembership *wire.Membership
+	aliasMembership *peerwire.Membership
 
 	load    loadMeter
 	isPaced bool
@@ -192,7 +193,7 @@ func (n *Node) Retire() { n.isRetiring = true }
 // IsRetired reports whether a planned stop has no role transfer left to wait for.
 func (n *Node) IsRetired() bool { return n.isRetiring && (n.replica == nil || !n.Core().CanTransfer()) }
 
-func (n *Node) send(peer string, message *wire.PeerMessage) {
+func (n *Node) send(peer string, message *peerwire.PeerMessage) {
 	if peer == n.name {
 		n.internal = append(n.internal, Message{peer, message})
 	} else {
@@ -203,7 +204,7 @@ func (n *Node) send(peer string, message *wire.PeerMessage) {
 // routerEffects implements router.Effects.
 type routerEffects struct{ *Node }
 
-func (n routerEffects) Send(peer string, message *wire.PeerMessage) {
+func (n routerEffects) Send(peer string, message *peerwire.PeerMessage) {
 	message.CellId = n.cellID
 	n.send(peer, message)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // A wake-up and a packet cost more than the request that they carry. Under load the driver therefore polls its clients
@@ -38,7 +38,7 @@ func (m *loadMeter) recordRequest(now time.Duration) {
 // its peer, or leaves after the next poll.
 type deferredMessage struct {
 	peer string
-	body *wire.PeerMessage
+	body *peerwire.PeerMessage
 }
 
 // IsPaced reports whether the clients wait for BeginPoll. Otherwise their input starts a round. An election is never delayed.
@@ -63,7 +63,7 @@ func (n *Node) BeginPoll(now time.Duration) bool {
 
 func (n *Node) getPollDeadline() time.Duration { return n.polledAt + n.PollInterval*5/4 }
 
-func (n *Node) sendToPeer(peer string, message *wire.PeerMessage) {
+func (n *Node) sendToPeer(peer string, message *peerwire.PeerMessage) {
 	if n.isPaced && n.replica != nil && n.Core().IsDeferrable(message) {
 		n.deferred = append(n.deferred, deferredMessage{peer, message})
 		return

@@ -9,7 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // Workers does the blocking work of one Replica. Its methods are called during a round, and must only start that work.
@@ -20,7 +20,7 @@ type Workers interface {
 	Apply(batches []*consensus.ApplyBatch)
 	// ReadLog, SendSnapshot, RequestScrub and SaveIdentity have the contracts of replica.Effects.
 	ReadLog(request consensus.LogRead)
-	SendSnapshot(peer string, header *wire.PeerMessage)
+	SendSnapshot(peer string, header *peerwire.PeerMessage)
 	RequestScrub(number uint64)
 	SaveIdentity(identity []byte)
 	// Stop reports that the node has detached the replica, whose core stopped with cause.
@@ -74,7 +74,7 @@ func (a Attach) applyTo(n *Node) {
 }
 
 // setGenesis takes nil for a replica that belongs to no cell.
-func (n *Node) setGenesis(genesis *wire.Genesis) {
+func (n *Node) setGenesis(genesis *peerwire.Genesis) {
 	if n.genesis, n.cellID = genesis, genesis.GetCellId(); n.cellID != 0 {
 		if n.lastCellID != 0 && n.lastCellID != n.cellID {
 			n.router.ExpireCalls() // Their clients sent them to the previous cell.
@@ -137,10 +137,10 @@ type coreEffects struct {
 	*Replica
 }
 
-func (e coreEffects) Send(peer string, message *wire.PeerMessage) { e.node.send(peer, message) }
-func (e coreEffects) SetView(view router.View)                    { e.node.setView(view) }
-func (e coreEffects) Publish(publication replica.Publication)     { e.node.publish(publication) }
-func (e coreEffects) Persist(message *raftpb.Message)             { e.logWrites = append(e.logWrites, message) }
+func (e coreEffects) Send(peer string, message *peerwire.PeerMessage) { e.node.send(peer, message) }
+func (e coreEffects) SetView(view router.View)                        { e.node.setView(view) }
+func (e coreEffects) Publish(publication replica.Publication)         { e.node.publish(publication) }
+func (e coreEffects) Persist(message *raftpb.Message)                 { e.logWrites = append(e.logWrites, message) }
 func (e coreEffects) Apply(batch *consensus.ApplyBatch) {
 	e.applyBatches = append(e.applyBatches, batch)
 }

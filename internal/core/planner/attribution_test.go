@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -208,7 +209,7 @@ func TestCrashBackoffAppliesExactlyToTheRestartOfAWorker(t *testing.T) {
 			crashed.isCrashed = true
 			f.join(`host:"h"`)
 			f.runFor(3 * time.Second)
-			f.apply(&wire.Entry{ExtendLeases: test.outageMs != 0, OutageMs: test.outageMs})
+			f.apply(&logwire.Entry{ExtendLeases: test.outageMs != 0, OutageMs: test.outageMs})
 			f.reopen()
 			f.runFor(wire.DefaultSessionLease)
 			listed := f.execute(`get_group{path:"/g"}`).GetGroup().Workers
@@ -334,7 +335,7 @@ func TestRestartDuringAnOutageIsInTheCrashBackoff(t *testing.T) {
 		crashed := f.start(2)[0]
 		f.execute(fmt.Sprintf("renew_sessions{session_ids:%d}", crashed.id))
 		crashed.isCrashed = true
-		f.apply(&wire.Entry{ExtendLeases: outageMs != 0, OutageMs: outageMs, ClockAdvanceNs: int64(clockStep)})
+		f.apply(&logwire.Entry{ExtendLeases: outageMs != 0, OutageMs: outageMs, ClockAdvanceNs: int64(clockStep)})
 		f.join(`name:"w0"`)
 		for stepCount := 0; f.getInfo().WorkerCount > 2; stepCount++ {
 			require.Less(t, stepCount, 1000)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -228,8 +229,8 @@ func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
 			submitAsWorker := func(text string) *wire.Response {
 				request := new(wire.Request)
 				require.NoError(t, prototext.Unmarshal([]byte(text), request))
-				command := &wire.Command{Request: request, Caller: &wire.Caller{Principal: "worker", Operator: test.isOperator}}
-				response := f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{command}}}}).Results[0].Response
+				command := &logwire.Command{Request: request, Caller: &logwire.Caller{Principal: "worker", Operator: test.isOperator}}
+				response := f.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{command}}}}).Results[0].Response
 				require.Nil(t, response.Error, text)
 				return response
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -32,7 +33,7 @@ type fleet struct {
 	planner planner.Planner
 	log     []state.Entry
 	// diskPressure is set in every entry.
-	diskPressure wire.DiskPressure
+	diskPressure logwire.DiskPressure
 
 	workers map[uint64]*worker
 	owners  map[uint32]uint64
@@ -78,7 +79,7 @@ func newFleetWithFormat(tb testing.TB, settings string, format uint32) *fleet {
 		grantCounts: map[uint32]int{}, releaseCauses: map[uint32]wire.Event_Cause{},
 	}
 	f.reopen()
-	f.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, StateFormat: format}})
+	f.apply(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: format}})
 	f.changeGroup("CREATE settings{" + settings + "}")
 	return f
 }
@@ -90,7 +91,7 @@ func (f *fleet) reopen() {
 	require.NoError(f.tb, err)
 }
 
-func (f *fleet) apply(body *wire.Entry) state.Output {
+func (f *fleet) apply(body *logwire.Entry) state.Output {
 	body.DiskPressure = f.diskPressure
 	f.log = append(f.log, state.Entry{Index: uint64(len(f.log) + 1), Term: 1, Body: body})
 	output, err := f.machine.Apply(f.log[len(f.log)-1:], 0)
@@ -126,7 +127,7 @@ func (f *fleet) apply(body *wire.Entry) state.Output {
 
 func (f *fleet) submit(request *wire.Request) *wire.Response {
 	require.Nil(f.tb, wire.ValidateRequest(request))
-	return f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{{Request: request}}}}}).Results[0].Response
+	return f.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}}).Results[0].Response
 }
 
 // execute requires the success of a request in text format.
@@ -185,8 +186,8 @@ func (f *fleet) runFor(duration time.Duration) {
 		if len(ids) > 0 && f.machine.Position().LeaseClock%time.Second == 0 {
 			f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{SessionIds: ids}}})
 		}
-		for output := f.apply(&wire.Entry{ClockAdvanceNs: int64(clockStep)}); output.Position.HasDueWork; {
-			output = f.apply(&wire.Entry{})
+		for output := f.apply(&logwire.Entry{ClockAdvanceNs: int64(clockStep)}); output.Position.HasDueWork; {
+			output = f.apply(&logwire.Entry{})
 		}
 		f.settle()
 	}

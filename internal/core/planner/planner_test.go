@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -265,7 +266,7 @@ func TestClaimQuotaCausesNoRefusedCommands(t *testing.T) {
 func TestWorkerCanLeaveWhileTheDisksAreFull(t *testing.T) {
 	f := newFleet(t, "shard_count:10")
 	workers := f.start(2)
-	f.diskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	f.diskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	f.executeAs(workers[0], "leave_group", "")
 	f.runFor(time.Second)
 	require.EqualValues(t, 1, f.getInfo().WorkerCount)
@@ -278,7 +279,7 @@ func TestWorkerCanLeaveWhileTheDisksAreFull(t *testing.T) {
 func TestShardsOfADepartedWorkerMoveWhileAcquiresAreRefused(t *testing.T) {
 	f := newFleet(t, "shard_count:10")
 	workers := f.start(2)
-	f.diskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	f.diskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	f.closeSession(workers[0])
 	f.runFor(settleTime)
 	knownissue.ExpectFailure(t, "storage-5", countShards(workers[1])[0] == 10)

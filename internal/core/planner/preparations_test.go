@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -182,7 +183,7 @@ func TestShardsOfACrashedWorkerAvoidAWorkerWithAnEarlierUnansweredPreparation(t 
 }
 
 func TestMoveForBalanceLeavesNoShardWithoutAnOwnerOnFullDisks(t *testing.T) {
-	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH} {
+	for _, pressure := range []logwire.DiskPressure{logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH} {
 		f := newFleet(t, "shard_count:10")
 		owner, successor := f.startPreparing(1)[0], f.joinPreparing(`name:"successor"`)
 		for len(successor.preparations) == 0 {

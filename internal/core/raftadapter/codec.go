@@ -3,27 +3,27 @@ package raftadapter
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // EncodeMessage returns an envelope that shares the entries' data with message.
-func EncodeMessage(message *raftpb.Message) *wire.PeerMessage {
-	encoded := &wire.RaftMessage{
+func EncodeMessage(message *raftpb.Message) *peerwire.PeerMessage {
+	encoded := &peerwire.RaftMessage{
 		Type: int32(message.GetType()), To: message.GetTo(), Term: message.GetTerm(),
 		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
-		Entries: make([]*wire.RaftEntry, len(message.Entries)),
+		Entries: make([]*peerwire.RaftEntry, len(message.Entries)),
 	}
 	for i, entry := range message.Entries {
-		encoded.Entries[i] = &wire.RaftEntry{
+		encoded.Entries[i] = &peerwire.RaftEntry{
 			Type: int32(entry.GetType()), Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.Data,
 		}
 	}
-	return &wire.PeerMessage{Raft: encoded}
+	return &peerwire.PeerMessage{Raft: encoded}
 }
 
 // DecodeMessage returns a message that shares memory with envelope.
-func DecodeMessage(envelope *wire.PeerMessage) *raftpb.Message {
+func DecodeMessage(envelope *peerwire.PeerMessage) *raftpb.Message {
 	encoded := envelope.Raft
 	message := &raftpb.Message{
 		Type: (*raftpb.MessageType)(&encoded.Type), From: &envelope.FromId, To: &encoded.To, Term: &encoded.Term,

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 type checksumHistory struct {
 	slots [checksumHistoryLength]struct{ index, checksum uint64 }
 	// pending is a published checksum whose index is not applied yet.
-	pending    *wire.StateChecksum
-	report     *wire.StateChecksum
+	pending    *peerwire.StateChecksum
+	report     *peerwire.StateChecksum
 	reportedAt time.Duration
 }
 
@@ -48,17 +48,17 @@ func (h *checksumHistory) find(index uint64) (checksum uint64, found bool) {
 
 // reportChecksum returns the checksum of one interval ago, which the primary has most likely
 // applied too, or nil if no report is due.
-func (c *Core) reportChecksum() *wire.StateChecksum {
+func (c *Core) reportChecksum() *peerwire.StateChecksum {
 	h := &c.checksums
 	if c.now-h.reportedAt < checksumReportInterval {
 		return nil
 	}
 	report := h.report
-	h.report, h.reportedAt = &wire.StateChecksum{Index: c.position.Index, Checksum: c.position.Checksum}, c.now
+	h.report, h.reportedAt = &peerwire.StateChecksum{Index: c.position.Index, Checksum: c.position.Checksum}, c.now
 	return report
 }
 
-func (c *Core) compareChecksum(raftID uint64, report *wire.StateChecksum) {
+func (c *Core) compareChecksum(raftID uint64, report *peerwire.StateChecksum) {
 	own, found := c.checksums.find(report.GetIndex())
 	if !found {
 		return
@@ -75,7 +75,7 @@ func (c *Core) compareChecksum(raftID uint64, report *wire.StateChecksum) {
 		return 0
 	})
 	if checksum, found := c.checksums.find(verifiedIndex); found {
-		p.verified = &wire.StateChecksum{Index: verifiedIndex, Checksum: checksum}
+		p.verified = &peerwire.StateChecksum{Index: verifiedIndex, Checksum: checksum}
 	}
 	disputedIndex := c.GetMajorityValue(func(voterID uint64, _ bool) uint64 {
 		if latest := p.agreements[voterID]; latest.differs {
@@ -101,7 +101,7 @@ func (c *Core) maybeResignOverChecksum() {
 	}
 }
 
-func (c *Core) verifyChecksum(published *wire.StateChecksum) {
+func (c *Core) verifyChecksum(published *peerwire.StateChecksum) {
 	h := &c.checksums
 	if h.pending == nil {
 		h.pending = published

@@ -9,7 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -68,7 +68,7 @@ type confirmation struct {
 
 type peerReport struct {
 	peer   string
-	report *wire.ChecksumReport
+	report *peerwire.ChecksumReport
 }
 
 // resetConfirmation drops the output of a replaced state, which may have diverged.
@@ -90,7 +90,7 @@ func (c *Core) holdPublication(publication Publication) {
 	f.pendingReports = slices.DeleteFunc(f.pendingReports, c.compareReport)
 }
 
-func (c *Core) receiveChecksumReport(peer string, report *wire.ChecksumReport) {
+func (c *Core) receiveChecksumReport(peer string, report *peerwire.ChecksumReport) {
 	f, received := &c.confirmation, peerReport{peer, report}
 	if !c.compareReport(received) && len(f.pendingReports) < maxPendingReports {
 		f.pendingReports = append(f.pendingReports, received)
@@ -136,7 +136,7 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 }
 
 // findFirstDifference returns the first unconfirmed index from which report has other checksums up to differingIndex.
-func (c *Core) findFirstDifference(report *wire.ChecksumReport, differingIndex uint64) uint64 {
+func (c *Core) findFirstDifference(report *peerwire.ChecksumReport, differingIndex uint64) uint64 {
 	earlierCount := len(report.Checksums) - 1 - int(report.LastIndex-differingIndex)
 	for _, reported := range slices.Backward(report.Checksums[:earlierCount]) {
 		if own, found := c.checksums.find(differingIndex - 1); !found || own == reported || differingIndex-1 <= c.confirmation.confirmedIndex {
@@ -202,8 +202,8 @@ func (c *Core) getNextRequestTime() time.Duration {
 }
 
 // newChecksumReport returns the last checksums in [firstIndex, lastIndex] that the history still has.
-func (c *Core) newChecksumReport(firstIndex, lastIndex uint64) *wire.ChecksumReport {
-	report := &wire.ChecksumReport{LastIndex: lastIndex}
+func (c *Core) newChecksumReport(firstIndex, lastIndex uint64) *peerwire.ChecksumReport {
+	report := &peerwire.ChecksumReport{LastIndex: lastIndex}
 	for index := lastIndex; index >= firstIndex && len(report.Checksums) < maxReportedChecksums; index-- {
 		checksum, found := c.checksums.find(index)
 		if !found {
@@ -215,8 +215,8 @@ func (c *Core) newChecksumReport(firstIndex, lastIndex uint64) *wire.ChecksumRep
 	return report
 }
 
-func (c *Core) sendChecksumReport(peer string, report *wire.ChecksumReport, expectsReply bool) {
-	c.effects.Send(peer, &wire.PeerMessage{CellId: c.CellID(), ChecksumReport: &wire.ChecksumReport{
+func (c *Core) sendChecksumReport(peer string, report *peerwire.ChecksumReport, expectsReply bool) {
+	c.effects.Send(peer, &peerwire.PeerMessage{CellId: c.CellID(), ChecksumReport: &peerwire.ChecksumReport{
 		LastIndex: report.LastIndex, Checksums: report.Checksums, ExpectsReply: expectsReply,
 	}})
 }

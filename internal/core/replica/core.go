@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 )
@@ -55,7 +56,7 @@ type Core struct {
 	reads        []pendingRead
 
 	// identity is the one that this start loaded. savedDisputeByPeer holds the disputes of the latest one.
-	identity           *wire.Identity
+	identity           *peerwire.Identity
 	savedDisputeByPeer map[string]dispute
 
 	log                   *RecordedLog
@@ -91,7 +92,7 @@ func (c *Core) Advance(now time.Duration) {
 }
 
 // Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
-func (c *Core) Step(peer string, message *wire.PeerMessage) {
+func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 	if message.CommandBatch == nil && message.ReadIndexRequest == nil && message.ChecksumReport == nil {
 		wasAdmissionCommitted := c.IsAdmissionCommitted()
 		if c.Node.Step(peer, message); !wasAdmissionCommitted && c.IsAdmissionCommitted() {
@@ -260,7 +261,7 @@ type nodeEffects struct {
 	core *Core
 }
 
-func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
+func (e nodeEffects) Send(peer string, message *peerwire.PeerMessage) {
 	c := e.core
 	if heartbeat := message.Heartbeat; heartbeat != nil {
 		heartbeat.DiskPressure, heartbeat.CreditBytes = c.getCellDiskPressure(), uint32(c.getCreditBytes())

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -91,7 +92,7 @@ func (c *Core) maybeTransferOverDamage() {
 }
 
 // recordBackupDamage runs on the primary for each heartbeat reply.
-func (c *Core) recordBackupDamage(raftID uint64, reply *wire.HeartbeatReply) {
+func (c *Core) recordBackupDamage(raftID uint64, reply *peerwire.HeartbeatReply) {
 	switch p := c.primary; {
 	case !reply.Damaged:
 		delete(p.scrubByDamagedID, raftID)
@@ -111,7 +112,7 @@ func (c *Core) permitsDiscard(raftID uint64) bool {
 	return raftID == c.primary.discardingID && c.damage.cause == nil && c.HasMajorityWithout(raftID)
 }
 
-func (c *Core) followDamageDecision(heartbeat *wire.Heartbeat) {
+func (c *Core) followDamageDecision(heartbeat *peerwire.Heartbeat) {
 	c.damage.lacksIntactPrimary = heartbeat.Damaged
 	if heartbeat.PermitsDiscard && heartbeat.Term == c.Term() && c.damage.cause != nil {
 		c.ReportDataLoss("the stored state is damaged, and the primary's is intact: %v", c.damage.cause)

@@ -12,6 +12,8 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
@@ -94,17 +96,17 @@ func SaveAdoption(disk MarkedDisk, stopReason error) error {
 	return stopReason
 }
 
-func saveIdentity(disk Disk, identity *wire.Identity) error {
+func saveIdentity(disk Disk, identity *peerwire.Identity) error {
 	if err := disk.SaveIdentity(wire.AppendMessage(nil, identity)); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}
 	return nil
 }
 
-func loadIdentity(disk Disk, options Options) (*wire.Identity, error) {
+func loadIdentity(disk Disk, options Options) (*peerwire.Identity, error) {
 	stored := disk.Identity()
 	if stored == nil {
-		identity := &wire.Identity{Name: options.Name, RaftId: consensus.NewRandomID(options.Random)}
+		identity := &peerwire.Identity{Name: options.Name, RaftId: consensus.NewRandomID(options.Random)}
 		return identity, saveIdentity(disk, identity)
 	}
 	identity, err := decodeIdentity(stored)
@@ -117,8 +119,8 @@ func loadIdentity(disk Disk, options Options) (*wire.Identity, error) {
 	return identity, nil
 }
 
-func decodeIdentity(stored []byte) (*wire.Identity, error) {
-	identity := &wire.Identity{}
+func decodeIdentity(stored []byte) (*peerwire.Identity, error) {
+	identity := &peerwire.Identity{}
 	if err := identity.UnmarshalVT(stored); err != nil {
 		return nil, fmt.Errorf("decode the identity: %w: %w", kv.ErrCorrupt, err)
 	}
@@ -126,18 +128,18 @@ func decodeIdentity(stored []byte) (*wire.Identity, error) {
 }
 
 // applyGenesis gives a founding member the first entry of the cell. Later members get it in a snapshot.
-func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
+func applyGenesis(machine *state.Machine, identity *peerwire.Identity) error {
 	genesis := identity.Genesis
 	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
-	initialize := &wire.Initialize{
+	initialize := &logwire.Initialize{
 		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
 		StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
 	}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
-		Body: &wire.Entry{Initialize: initialize},
+		Body: &logwire.Entry{Initialize: initialize},
 	}}, 0)
 	return err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -10,38 +11,38 @@ import (
 // refuse writes whenever a voter pauses while a minority is full.
 const diskReportLifetime = 5 * time.Second
 
-const maxDiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
+const maxDiskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 
 // diskPressure decides when the cell refuses requests for lack of space. Backups report their own pressure in
 // heartbeat replies. The primary puts the lowest that a majority can bear into each entry, so that every replica refuses
 // the same commands, and a retry of an executed command still gets its stored result.
 type diskPressure struct {
-	own wire.DiskPressure
+	own logwire.DiskPressure
 	// inherited is the cell's pressure when this replica last heard from another primary.
-	inherited wire.DiskPressure
+	inherited logwire.DiskPressure
 	// reports holds the replies, by Raft ID, to this replica since it became the primary at electedAt.
 	reports   map[uint64]diskReport
 	electedAt time.Duration
 	// highest is at least every pressure in reports.
-	highest wire.DiskPressure
+	highest logwire.DiskPressure
 	// hasOversizedHistories applies to the next entry that this replica proposes.
 	hasOversizedHistories bool
 }
 
 type diskReport struct {
-	pressure   wire.DiskPressure
+	pressure   logwire.DiskPressure
 	receivedAt time.Duration
 }
 
 // SetDiskPressure reports the pressure of this replica's own disk.
-func (c *Core) SetDiskPressure(pressure wire.DiskPressure) { c.diskPressure.own = pressure }
+func (c *Core) SetDiskPressure(pressure logwire.DiskPressure) { c.diskPressure.own = pressure }
 
 // ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is the
 // primary and the cell refuses writes, the next entry drops the histories.
 func (c *Core) ReportOversizedHistories() { c.diskPressure.hasOversizedHistories = true }
 
 func (c *Core) takeHistoryDrop() bool {
-	isDue := c.diskPressure.hasOversizedHistories && c.getCellDiskPressure() != wire.DiskPressure_DISK_PRESSURE_NONE
+	isDue := c.diskPressure.hasOversizedHistories && c.getCellDiskPressure() != logwire.DiskPressure_DISK_PRESSURE_NONE
 	c.diskPressure.hasOversizedHistories = false
 	return isDue
 }
@@ -52,24 +53,24 @@ func (d *diskPressure) startTerm(now time.Duration) {
 }
 
 // recordReport ignores the free space of a backup whose log is not current: commits cannot use it.
-func (d *diskPressure) recordReport(raftID uint64, pressure wire.DiskPressure, isLogCurrent bool, now time.Duration) {
-	if isLogCurrent || pressure != wire.DiskPressure_DISK_PRESSURE_NONE {
+func (d *diskPressure) recordReport(raftID uint64, pressure logwire.DiskPressure, isLogCurrent bool, now time.Duration) {
+	if isLogCurrent || pressure != logwire.DiskPressure_DISK_PRESSURE_NONE {
 		d.reports[raftID], d.highest = diskReport{pressure, now}, max(d.highest, pressure)
 	}
 }
 
-func (c *Core) getCellDiskPressure() wire.DiskPressure {
+func (c *Core) getCellDiskPressure() logwire.DiskPressure {
 	if c.primary == nil {
 		return c.diskPressure.inherited
 	}
 	return c.diskPressure.computeForMajority(c.now, c.GetMajorityValue)
 }
 
-func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64) wire.DiskPressure {
-	if max(d.own, d.highest) == wire.DiskPressure_DISK_PRESSURE_NONE {
-		return wire.DiskPressure_DISK_PRESSURE_NONE
+func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64) logwire.DiskPressure {
+	if max(d.own, d.highest) == logwire.DiskPressure_DISK_PRESSURE_NONE {
+		return logwire.DiskPressure_DISK_PRESSURE_NONE
 	}
-	var highestAnswering wire.DiskPressure
+	var highestAnswering logwire.DiskPressure
 	margin := getMajorityValue(func(raftID uint64, isSelf bool) uint64 {
 		report, hasReported := d.reports[raftID]
 		if isSelf {
@@ -84,18 +85,18 @@ func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue fu
 		return uint64(maxDiskPressure - min(report.pressure, maxDiskPressure))
 	})
 	// Silence alone refuses nothing.
-	return min(maxDiskPressure-wire.DiskPressure(margin), highestAnswering)
+	return min(maxDiskPressure-logwire.DiskPressure(margin), highestAnswering)
 }
 
 func (c *Core) addDiskCondition(status *wire.ReplicaStatus) {
 	refused := "file writes"
 	switch c.getCellDiskPressure() {
-	case wire.DiskPressure_DISK_PRESSURE_NONE:
+	case logwire.DiskPressure_DISK_PRESSURE_NONE:
 		return
-	case wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES:
-	case wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES:
+	case logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES:
+	case logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES:
 		refused = "file writes and acquires"
-	case wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH:
+	case logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH:
 		refused = "file writes, acquires and other requests that need space"
 	}
 	status.AddCellCondition(wire.ConditionSeverity_REFUSING, "disks_full",

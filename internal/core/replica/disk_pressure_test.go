@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
 func TestCellHasTheDiskPressureOfAMajority(t *testing.T) {
@@ -15,7 +15,7 @@ func TestCellHasTheDiskPressureOfAMajority(t *testing.T) {
 		// voters holds the pressure of each voter, the primary first, '-' for one that has not answered, or 'l' for
 		// one that has space but lags.
 		voters              string
-		inherited, expected wire.DiskPressure
+		inherited, expected logwire.DiskPressure
 		termAge             time.Duration
 	}{
 		"full minority":                      {voters: "22000"},
@@ -28,13 +28,13 @@ func TestCellHasTheDiskPressureOfAMajority(t *testing.T) {
 		"new primary of a full cell":         {voters: "0----", inherited: 1, expected: 1},
 		"stopped voters without a full disk": {voters: "00---", inherited: 1, termAge: time.Minute},
 	} {
-		pressure := diskPressure{own: wire.DiskPressure(test.voters[0] - '0'), inherited: test.inherited}
+		pressure := diskPressure{own: logwire.DiskPressure(test.voters[0] - '0'), inherited: test.inherited}
 		pressure.startTerm(0)
 		for raftID, voter := range test.voters {
 			if voter == 'l' {
-				pressure.recordReport(uint64(raftID), wire.DiskPressure_DISK_PRESSURE_NONE, false, test.termAge)
+				pressure.recordReport(uint64(raftID), logwire.DiskPressure_DISK_PRESSURE_NONE, false, test.termAge)
 			} else if raftID > 0 && voter != '-' {
-				pressure.recordReport(uint64(raftID), wire.DiskPressure(voter-'0'), true, test.termAge)
+				pressure.recordReport(uint64(raftID), logwire.DiskPressure(voter-'0'), true, test.termAge)
 			}
 		}
 		actual := pressure.computeForMajority(test.termAge, func(getValue func(uint64, bool) uint64) uint64 {

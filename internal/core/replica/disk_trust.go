@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/rookline/lockcell/internal/base/defect"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // MarkedDisk is a Disk with the durable marks that say why it may be old.
@@ -23,19 +23,19 @@ type Confirmations struct {
 
 // verifyDisk starts the continuity record of log, which wraps that of disk. isNew says that raftID was
 // generated in this start.
-func verifyDisk(disk MarkedDisk, log *RecordedLog, raftID uint64, isNew bool, options Options) (wire.DiskTrust, error) {
+func verifyDisk(disk MarkedDisk, log *RecordedLog, raftID uint64, isNew bool, options Options) (peerwire.DiskTrust, error) {
 	isNew = isNew || defect.IsEnabled(defect.VoteFromEmptyDisk) && log.LastIndex() == 0
 	trust, err := log.verifyRecord(raftID, isNew, disk.MarkOutdated)
 	switch {
 	case err != nil:
 		return trust, err
-	case disk.IsOutdated() && trust != wire.DiskTrust_DISK_VERIFIED:
+	case disk.IsOutdated() && trust != peerwire.DiskTrust_DISK_VERIFIED:
 		options.Logger.Error("the data directory is older than what the replica has acknowledged; it does not vote until it has caught up")
-		return wire.DiskTrust_DISK_OUTDATED, nil
+		return peerwire.DiskTrust_DISK_OUTDATED, nil
 	case disk.IsCopied() && !options.Confirmations.CopiedDisk:
-		return wire.DiskTrust_DISK_COPIED, nil
-	case disk.IsCopied(), trust == wire.DiskTrust_DISK_UNVERIFIED && options.Confirmations.UnverifiedDisk:
-		return wire.DiskTrust_DISK_CONFIRMED, nil
+		return peerwire.DiskTrust_DISK_COPIED, nil
+	case disk.IsCopied(), trust == peerwire.DiskTrust_DISK_UNVERIFIED && options.Confirmations.UnverifiedDisk:
+		return peerwire.DiskTrust_DISK_CONFIRMED, nil
 	default:
 		return trust, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ func (c *Core) restoreDisputes() {
 		f := &c.confirmation
 		f.disputeByPeer[stored.Peer] = c.savedDisputeByPeer[stored.Peer]
 		f.pendingReports = append(f.pendingReports,
-			peerReport{stored.Peer, &wire.ChecksumReport{LastIndex: stored.LastIndex, Checksums: []uint64{stored.PeerChecksum}}})
+			peerReport{stored.Peer, &peerwire.ChecksumReport{LastIndex: stored.LastIndex, Checksums: []uint64{stored.PeerChecksum}}})
 	}
 }
 
@@ -41,10 +42,10 @@ func (c *Core) maybeSaveDisputes() {
 		return
 	}
 	c.savedDisputeByPeer = maps.Clone(current)
-	identity := &wire.Identity{Name: c.identity.Name, RaftId: c.identity.RaftId, Genesis: c.identity.Genesis}
+	identity := &peerwire.Identity{Name: c.identity.Name, RaftId: c.identity.RaftId, Genesis: c.identity.Genesis}
 	for _, peer := range slices.Sorted(maps.Keys(current)) {
 		disputed := current[peer]
-		identity.Disputes = append(identity.Disputes, &wire.Dispute{
+		identity.Disputes = append(identity.Disputes, &peerwire.Dispute{
 			Peer: peer, FirstIndex: disputed.firstIndex, LastIndex: disputed.lastIndex, PeerChecksum: disputed.peerChecksum,
 		})
 	}
@@ -57,15 +58,15 @@ func (c *Core) maybeSaveDisputes() {
 // An outdated peer that has the entry only above its commit index cannot apply it before the next commit, which the
 // dispute can block. A loss of the peer's data ends the dispute only if a divergence here would mean that no majority
 // has kept its data.
-func (c *Core) maybeEndDispute(peer string, status *wire.PeerStatus) {
+func (c *Core) maybeEndDispute(peer string, status *peerwire.PeerStatus) {
 	f := &c.confirmation
 	disputed, found := f.disputeByPeer[peer]
 	if !found {
 		return
 	}
-	postdatesReport := status.Phase == wire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
+	postdatesReport := status.Phase == peerwire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
 	lacksEntry := postdatesReport && status.LastIndex < disputed.lastIndex
-	cannotApplyEntry := status.DiskTrust == wire.DiskTrust_DISK_OUTDATED && status.CommitIndex < disputed.firstIndex &&
+	cannotApplyEntry := status.DiskTrust == peerwire.DiskTrust_DISK_OUTDATED && status.CommitIndex < disputed.firstIndex &&
 		c.IsSentAfter(status, disputed.statusSequence)
 	voterID := consensus.FindMember(c.Membership(), peer).GetVoterId()
 	if (status.LastIndex == 0 || lacksEntry || cannotApplyEntry) && c.IsInEveryQuorumWithout(voterID) {

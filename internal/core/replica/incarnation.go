@@ -5,13 +5,13 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
 // readIncarnations returns consensus.StoredState.Incarnations.
-func readIncarnations(log raftlog.Log, appliedIndex uint64) (incarnations []*wire.Admission, err error) {
+func readIncarnations(log raftlog.Log, appliedIndex uint64) (incarnations []*peerwire.Admission, err error) {
 	for index := appliedIndex + 1; index <= log.LastIndex(); {
 		entries, err := log.Entries(index, log.LastIndex()+1, replayBatchBytes)
 		if err != nil {

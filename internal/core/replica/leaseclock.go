@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -91,7 +92,7 @@ func (c *Core) detectOutage() {
 
 // recordReportedOutage lets a replica that wins an election before its admission tell a failover from an outage.
 // A sender with a more current log is ignored: it may count an extension that this replica lacks.
-func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
+func (c *Core) recordReportedOutage(status *peerwire.PeerStatus) {
 	if c.IsPossibleSupporter(status) {
 		c.reportedServedAt = max(c.reportedServedAt, c.getReportedServiceTime(status))
 	}
@@ -99,7 +100,7 @@ func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
 
 // getReportedServiceTime returns a lower bound of the sender's servedAt, or 0. status must echo this start's nonce.
 // It counts as sent at the time of the status that it echoes, so that its delay cannot shorten the outage.
-func (c *Core) getReportedServiceTime(status *wire.PeerStatus) time.Duration {
+func (c *Core) getReportedServiceTime(status *peerwire.PeerStatus) time.Duration {
 	if status.GetOutageNs() <= 0 {
 		return 0
 	}
@@ -197,7 +198,7 @@ func (c *Core) recordCommits() {
 // recordAdmission adopts the time of service from answer, the status of the primary that has admitted this start.
 // The replica can become the primary before it applies a stamp, and must not take its own restart for an outage.
 // The admission itself proves no service: it can commit while the primary's extension is only pending.
-func (c *Core) recordAdmission(answer *wire.PeerStatus) {
+func (c *Core) recordAdmission(answer *peerwire.PeerStatus) {
 	if c.servedAt == 0 {
 		c.servedAt, c.needsClockBaseline = c.getReportedServiceTime(answer), true
 	}

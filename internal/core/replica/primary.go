@@ -8,6 +8,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -20,7 +22,7 @@ const (
 	maxWaitingBytes = 128 << 10
 	// Credit bounds the queue while entries commit. maxQueuedBytes is for a sole voter with a stalled disk, which cannot resign.
 	maxQueuedBytes = 64 << 20
-	// entryBatchesField is the field number of wire.Entry.Batches.
+	// entryBatchesField is the field number of logwire.Entry.Batches.
 	entryBatchesField = 4
 )
 
@@ -41,7 +43,7 @@ type primary struct {
 	operations []*operation
 	// agreements and verified belong to the checksum comparison.
 	agreements map[uint64]agreement
-	verified   *wire.StateChecksum
+	verified   *peerwire.StateChecksum
 	// isDisputed says that a majority has another checksum. The primary then serves no request.
 	isDisputed   bool
 	isSoleSource bool
@@ -109,7 +111,7 @@ func (c *Core) proposeEntry() bool {
 	c.detectOutage()
 	advance := p.clock.getAdvance(c.now, c.CountUncommitted())
 	upgradeFormat := c.getUpgradeFormat()
-	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
+	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &logwire.Entry{
 		ClockAdvanceNs: int64(advance), TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
 		ExtendLeases: p.clock.extendLeases, OutageMs: uint32(p.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),

@@ -3,16 +3,16 @@ package replica
 import (
 	"slices"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // pendingRead is a gateway's latest request for a read index. Its reply answers the earlier ones too.
 type pendingRead struct {
 	peer    string
-	request *wire.ReadIndex
+	request *peerwire.ReadIndex
 }
 
-func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
+func (c *Core) enqueueRead(peer string, request *peerwire.ReadIndex) {
 	c.RecordActivity()
 	index := slices.IndexFunc(c.reads, func(read pendingRead) bool { return read.peer == peer })
 	if index < 0 {
@@ -29,7 +29,7 @@ func (c *Core) answerReads() {
 	c.reads = slices.DeleteFunc(c.reads, func(read pendingRead) bool {
 		reply := c.AnswerRead(read.request)
 		if reply != nil {
-			c.effects.Send(read.peer, &wire.PeerMessage{CellId: c.CellID(), ReadIndexReply: reply})
+			c.effects.Send(read.peer, &peerwire.PeerMessage{CellId: c.CellID(), ReadIndexReply: reply})
 		}
 		return reply != nil
 	})

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/defect"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
@@ -37,21 +37,21 @@ func newRecordedLog(log raftlog.Log, store continuity.Store) *RecordedLog {
 
 // verifyRecord compares the log with the record of raftID, and replaces that record. isNew says that raftID
 // was generated in this start. If the log is outdated, markOutdated must first make that finding durable.
-func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func() error) (wire.DiskTrust, error) {
-	trust := wire.DiskTrust_DISK_UNVERIFIED
+func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func() error) (peerwire.DiskTrust, error) {
+	trust := peerwire.DiskTrust_DISK_UNVERIFIED
 	previous, found, err := l.store.Load(raftID)
 	switch {
 	case err != nil:
 		return trust, fmt.Errorf("load the continuity record: %w", err)
 	case found && !hasReachedRecord(l.Log, previous):
-		trust = wire.DiskTrust_DISK_OUTDATED
+		trust = peerwire.DiskTrust_DISK_OUTDATED
 		if err := markOutdated(); err != nil {
 			return trust, fmt.Errorf("mark the data as outdated: %w", err)
 		}
 	case isNew, found && previous.IsComplete:
-		trust = wire.DiskTrust_DISK_VERIFIED
+		trust = peerwire.DiskTrust_DISK_VERIFIED
 	}
-	l.record.IsComplete, l.record.ReplacesMember = trust == wire.DiskTrust_DISK_VERIFIED, previous.ReplacesMember
+	l.record.IsComplete, l.record.ReplacesMember = trust == peerwire.DiskTrust_DISK_VERIFIED, previous.ReplacesMember
 	l.record.CounterOffset = previous.CounterOffset
 	l.recordDurableState()
 	return trust, nil

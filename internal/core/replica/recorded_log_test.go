@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
@@ -33,7 +33,7 @@ func (m *memoryRecordStore) Save(record continuity.Record) {
 }
 
 // verifyCopy returns the result of a restart on the durable part of disk, and changes neither argument.
-func verifyCopy(t *testing.T, disk *raftlog.MemoryLog, store *memoryRecordStore) wire.DiskTrust {
+func verifyCopy(t *testing.T, disk *raftlog.MemoryLog, store *memoryRecordStore) peerwire.DiskTrust {
 	t.Helper()
 	trust, err := newRecordedLog(disk.CloneDurable(), &memoryRecordStore{record: store.record, exists: store.exists}).verifyRecord(1, false, func() error { return nil })
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func writeDurably(t *testing.T, log raftlog.Log, term, vote, firstIndex uint64, 
 func TestEveryEarlierDiskIsOutdatedAndNoCrashIs(t *testing.T) {
 	disk, store := raftlog.NewMemoryLog(), &memoryRecordStore{}
 	log := startLog(t, disk, store, true)
-	store.beforeSave = func() { require.Equal(t, wire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store)) }
+	store.beforeSave = func() { require.Equal(t, peerwire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store)) }
 	var images []*raftlog.MemoryLog
 	for step, write := range []func(){
 		func() { writeDurably(t, log, 3, 0, 1, 1, 3, 3) },
@@ -77,7 +77,7 @@ func TestEveryEarlierDiskIsOutdatedAndNoCrashIs(t *testing.T) {
 		write()
 		store.beforeSave()
 		for index, image := range images {
-			require.Equal(t, wire.DiskTrust_DISK_OUTDATED, verifyCopy(t, image, store), "image %d after step %d", index, step)
+			require.Equal(t, peerwire.DiskTrust_DISK_OUTDATED, verifyCopy(t, image, store), "image %d after step %d", index, step)
 		}
 	}
 }
@@ -88,16 +88,16 @@ func TestDiskWithMoreWritesOfAnotherHistoryIsOutdated(t *testing.T) {
 		writeDurably(t, abandoned, term+1, 1, term+1, 1)
 	}
 	writeDurably(t, startLog(t, raftlog.NewMemoryLog(), store, true), 2, 0, 1, 1, 2)
-	require.Equal(t, wire.DiskTrust_DISK_OUTDATED, verifyCopy(t, abandoned, store))
+	require.Equal(t, peerwire.DiskTrust_DISK_OUTDATED, verifyCopy(t, abandoned, store))
 }
 
 func TestNewRecordVerifiesNothingUntilItIsComplete(t *testing.T) {
 	disk, store := raftlog.NewMemoryLog(), &memoryRecordStore{}
 	log := startLog(t, disk, store, false)
 	writeDurably(t, log, 1, 0, 1, 1)
-	require.Equal(t, wire.DiskTrust_DISK_UNVERIFIED, verifyCopy(t, disk, store))
+	require.Equal(t, peerwire.DiskTrust_DISK_UNVERIFIED, verifyCopy(t, disk, store))
 	log.markComplete()
-	require.Equal(t, wire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store))
+	require.Equal(t, peerwire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store))
 }
 
 func TestRecordStaysUntilTheOutdatedDiskIsMarked(t *testing.T) {
@@ -105,5 +105,5 @@ func TestRecordStaysUntilTheOutdatedDiskIsMarked(t *testing.T) {
 	writeDurably(t, startLog(t, raftlog.NewMemoryLog(), store, true), 1, 0, 1, 1)
 	_, err := newRecordedLog(raftlog.NewMemoryLog(), store).verifyRecord(1, false, func() error { return failure })
 	require.ErrorIs(t, err, failure)
-	require.Equal(t, wire.DiskTrust_DISK_OUTDATED, verifyCopy(t, raftlog.NewMemoryLog(), store))
+	require.Equal(t, peerwire.DiskTrust_DISK_OUTDATED, verifyCopy(t, raftlog.NewMemoryLog(), store))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // snapshotConfirmationTimeout is how long the sender of an unconfirmed snapshot must be the sole source of the
@@ -38,7 +38,7 @@ type incomingSnapshot struct {
 	waitingSince, heartbeatAt, witnessedAt time.Duration
 }
 
-func (s *incomingSnapshot) recordHeartbeat(message *wire.PeerMessage, now time.Duration) {
+func (s *incomingSnapshot) recordHeartbeat(message *peerwire.PeerMessage, now time.Duration) {
 	heartbeat := message.Heartbeat
 	s.primaryID, s.heartbeatAt, s.anyConfirmedIndex = message.FromId, now, max(s.anyConfirmedIndex, heartbeat.ConfirmedIndex)
 	if heartbeat.Term == s.senderTerm {
@@ -94,7 +94,7 @@ func (c *Core) withholdsProposals() bool {
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller
 // runs one transfer at a time.
-func (c *Core) BeginSnapshot(header *wire.PeerMessage) bool {
+func (c *Core) BeginSnapshot(header *peerwire.PeerMessage) bool {
 	c.incoming = incomingSnapshot{senderID: header.FromId, senderTerm: header.GetRaft().GetTerm()}
 	return c.AcceptsSnapshot(header)
 }

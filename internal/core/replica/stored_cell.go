@@ -5,13 +5,13 @@ import (
 	"maps"
 
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // StoredCell is what a process needs from its data directory to relay requests.
 type StoredCell struct {
 	// Genesis is nil unless the replica belongs to a cell.
-	Genesis     *wire.Genesis
+	Genesis     *peerwire.Genesis
 	Peers       map[string]string
 	StateFormat uint32
 }
@@ -25,7 +25,7 @@ func DecodeStoredCell(name string, peers map[string]string, storedIdentity []byt
 	if identity.Name != name {
 		return StoredCell{}, ErrWrongName
 	}
-	var configuration wire.Configuration
+	var configuration peerwire.Configuration
 	if err := configuration.UnmarshalVT(position.Metadata); err != nil {
 		return StoredCell{}, fmt.Errorf("decode the configuration: %w", err)
 	}

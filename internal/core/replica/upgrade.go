@@ -23,7 +23,7 @@ type formatUpgrade struct {
 	proposedFormat  uint32
 }
 
-// getUpgradeFormat returns the value of wire.Entry.StateFormat: the newest format that all members support, or 0 if
+// getUpgradeFormat returns the value of logwire.Entry.StateFormat: the newest format that all members support, or 0 if
 // the state has it. Every entry requests the upgrade until the primary has applied one.
 func (c *Core) getUpgradeFormat() uint32 {
 	// A voter that is being removed is no member, but the end of the joint configuration may still need it.

@@ -5,13 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // droppingEffects loses every message.
 type droppingEffects struct{ Effects }
 
-func (droppingEffects) Send(string, *wire.PeerMessage) {}
+func (droppingEffects) Send(string, *peerwire.PeerMessage) {}
 
 func TestRejectionOfResentAdministrationIsAnUnknownOutcome(t *testing.T) {
 	for _, test := range []struct {
@@ -34,7 +35,7 @@ func TestRejectionOfResentAdministrationIsAnUnknownOutcome(t *testing.T) {
 			r.Flush()
 		}
 		rejection := wire.NewErrorResponse(wire.Code_NOT_FOUND, "no such member")
-		r.Step("primary", &wire.PeerMessage{RelayReply: &wire.RelayReply{GatewayNonce: 1, Token: 1, Response: rejection}})
+		r.Step("primary", &peerwire.PeerMessage{RelayReply: &peerwire.RelayReply{GatewayNonce: 1, Token: 1, Response: rejection}})
 		require.Equal(t, test.expected, actual.GetError().GetCode(), "%+v", test)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // confirmerSet chooses the voters that a gateway asks for their terms, and counts their replies.
@@ -20,7 +20,7 @@ type confirmerSet struct {
 	requiredCount int
 	// isLeased says that the latest read index needed no confirmation.
 	isLeased      bool
-	replyByRaftID map[uint64]*wire.ReadIndex
+	replyByRaftID map[uint64]*peerwire.ReadIndex
 }
 
 type confirmer struct {
@@ -35,7 +35,7 @@ type confirmer struct {
 
 // newConfirmerSet returns the set of the gateway called ownName. previousPrimary has probably failed.
 func newConfirmerSet(ownName string, view View, previousPrimary string) confirmerSet {
-	set, ownIndex := confirmerSet{replyByRaftID: map[uint64]*wire.ReadIndex{}}, 0
+	set, ownIndex := confirmerSet{replyByRaftID: map[uint64]*peerwire.ReadIndex{}}, 0
 	for memberIndex, member := range view.Membership.GetMembers() {
 		index := memberIndex
 		if member.VoterId != 0 && member.Name != view.Primary {
@@ -85,7 +85,7 @@ func (s *confirmerSet) markLate(overdue *readGroup) {
 	}
 }
 
-func (s *confirmerSet) recordReply(peer string, reply *wire.ReadIndex) {
+func (s *confirmerSet) recordReply(peer string, reply *peerwire.ReadIndex) {
 	if reply.Sequence > s.replyByRaftID[reply.RaftId].GetSequence() {
 		s.replyByRaftID[reply.RaftId] = reply
 	}
@@ -100,7 +100,7 @@ func (s *confirmerSet) recordReply(peer string, reply *wire.ReadIndex) {
 }
 
 // confirms reports whether answer, which can be nil, has a read index for the reads that preceded the request with sequence.
-func (s *confirmerSet) confirms(answer *wire.ReadIndex, sequence uint64) bool {
+func (s *confirmerSet) confirms(answer *peerwire.ReadIndex, sequence uint64) bool {
 	hasMajority := func(voterIDs []uint64, offset int) bool {
 		reportCount := 0
 		for i, raftID := range voterIDs {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -135,7 +137,7 @@ func (r *Router) enqueue(call *Call) {
 
 func (r *Router) sendQueued() {
 	f := &r.forwarder
-	var direct, relayed []*wire.Command
+	var direct, relayed []*logwire.Command
 	batchBytes := 0
 	for index := range laneCount {
 		queue, takenCount, limit := f.lanes[index].queue, 0, r.getWindowBytes(index)
@@ -163,18 +165,18 @@ func (r *Router) sendQueued() {
 	r.sendCommands(direct, relayed)
 }
 
-func (r *Router) sendCommands(direct, relayed []*wire.Command) {
+func (r *Router) sendCommands(direct, relayed []*logwire.Command) {
 	if len(direct) > 0 {
-		batch := wire.AppendMessage(nil, &wire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
-		isUrgent := slices.ContainsFunc(direct, func(command *wire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() })
-		r.effects.Send(r.view.Primary, &wire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
+		batch := wire.AppendMessage(nil, &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
+		isUrgent := slices.ContainsFunc(direct, func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() })
+		r.effects.Send(r.view.Primary, &peerwire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
 	}
 	if len(relayed) > 0 {
-		r.effects.Send(r.view.Primary, &wire.PeerMessage{RelayRequest: &wire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}})
+		r.effects.Send(r.view.Primary, &peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}})
 	}
 }
 
-func (r *Router) markSent(call *Call) *wire.Command {
+func (r *Router) markSent(call *Call) *logwire.Command {
 	f := &r.forwarder
 	if call.sendCount == 0 {
 		call.resetCount = f.resetCount
@@ -188,7 +190,7 @@ func (r *Router) markSent(call *Call) *wire.Command {
 	}
 	lane.sent = append(lane.sent, call)
 	lane.sentBytes += call.sizeBytes
-	return &wire.Command{Token: call.token, Caller: call.Caller, Request: call.Request}
+	return &logwire.Command{Token: call.token, Caller: call.Caller, Request: call.Request}
 }
 
 // makeRepeatable ensures that a resend of the call's request takes no second effect.

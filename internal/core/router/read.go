@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ type readGroup struct {
 	calls    []*Call
 	sequence uint64
 	// answer is a primary's reply to this request or a later one, received at answeredAt; nil before it.
-	answer      *wire.ReadIndex
+	answer      *peerwire.ReadIndex
 	answeredAt  time.Duration
 	isConfirmed bool
 }
@@ -71,8 +72,8 @@ func (r *Router) requestReadIndex() {
 	if asksAll {
 		reads.broadcastSequence = reads.sentSequence
 	}
-	request := &wire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}
-	sendRequest := func(peer string) { r.effects.Send(peer, &wire.PeerMessage{ReadIndexRequest: request}) }
+	request := &peerwire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}
+	sendRequest := func(peer string) { r.effects.Send(peer, &peerwire.PeerMessage{ReadIndexRequest: request}) }
 	sendRequest(r.view.Primary)
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
 }
@@ -119,7 +120,7 @@ func (reads *reader) getRetryTime() (retryTime time.Duration, isNeeded bool) {
 }
 
 // receiveReadIndex accepts an index from the primary of any term, since the confirmation decides whether it is valid.
-func (r *Router) receiveReadIndex(peer string, reply *wire.ReadIndex) {
+func (r *Router) receiveReadIndex(peer string, reply *peerwire.ReadIndex) {
 	reads := &r.reader
 	reads.confirmers.recordReply(peer, reply)
 	if group := reads.timedOut; group != nil &&

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 var raftIDByName = map[string]uint64{"a": 1, "b": 2, "gateway": 3, "partner": 4, "primary": 5}
@@ -13,17 +13,17 @@ var raftIDByName = map[string]uint64{"a": 1, "b": 2, "gateway": 3, "partner": 4,
 // newReadFixture returns the gateway of a backup of five voters, which has applied index 10.
 func newReadFixture(t *testing.T) *fixture {
 	t.Helper()
-	membership := &wire.Membership{}
+	membership := &peerwire.Membership{}
 	for _, name := range []string{"a", "b", "gateway", "partner", "primary"} {
-		membership.Members = append(membership.Members, &wire.Member{Name: name, VoterId: raftIDByName[name]})
+		membership.Members = append(membership.Members, &peerwire.Member{Name: name, VoterId: raftIDByName[name]})
 	}
 	f := newFixture(t, View{Primary: "primary", Term: 2, Membership: membership})
 	f.router.SetApplied(10)
 	return f
 }
 
-func newReply(peer string, sequence, term uint64) *wire.ReadIndex {
-	reply := &wire.ReadIndex{GatewayNonce: testNonce, Sequence: sequence, RaftId: raftIDByName[peer], Term: term}
+func newReply(peer string, sequence, term uint64) *peerwire.ReadIndex {
+	reply := &peerwire.ReadIndex{GatewayNonce: testNonce, Sequence: sequence, RaftId: raftIDByName[peer], Term: term}
 	if peer == "primary" {
 		reply.Index, reply.VoterIds = 10, []uint64{1, 2, 3, 4, 5}
 	}
@@ -36,8 +36,8 @@ func (f *fixture) answerRead(sequence uint64, peers ...string) {
 	}
 }
 
-func (f *fixture) deliverReply(peer string, reply *wire.ReadIndex) {
-	f.router.Step(peer, &wire.PeerMessage{ReadIndexReply: reply})
+func (f *fixture) deliverReply(peer string, reply *peerwire.ReadIndex) {
+	f.router.Step(peer, &peerwire.PeerMessage{ReadIndexReply: reply})
 }
 
 func (f *fixture) takeAskedPeers() (peers []string) {
@@ -64,12 +64,12 @@ func TestReadNeedsRepliesToARequestThatFollowedItsArrival(t *testing.T) {
 }
 
 func TestOnlyAValidReplyCompletesTheMajority(t *testing.T) {
-	for name, invalidate := range map[string]func(*wire.ReadIndex){
-		"earlier request": func(reply *wire.ReadIndex) { reply.Sequence = 0 },
-		"earlier process": func(reply *wire.ReadIndex) { reply.GatewayNonce++ },
-		"later term":      func(reply *wire.ReadIndex) { reply.Term = 3 },
-		"replaced disk":   func(reply *wire.ReadIndex) { reply.RaftId = 6 },
-		"same voter":      func(reply *wire.ReadIndex) { reply.RaftId = raftIDByName["gateway"] },
+	for name, invalidate := range map[string]func(*peerwire.ReadIndex){
+		"earlier request": func(reply *peerwire.ReadIndex) { reply.Sequence = 0 },
+		"earlier process": func(reply *peerwire.ReadIndex) { reply.GatewayNonce++ },
+		"later term":      func(reply *peerwire.ReadIndex) { reply.Term = 3 },
+		"replaced disk":   func(reply *peerwire.ReadIndex) { reply.RaftId = 6 },
+		"same voter":      func(reply *peerwire.ReadIndex) { reply.RaftId = raftIDByName["gateway"] },
 	} {
 		f := newReadFixture(t)
 		f.submit(newRead())

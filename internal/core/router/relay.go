@@ -3,19 +3,21 @@ package router
 import (
 	"slices"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
 // that gateway bound their number.
-func (r *Router) receiveRelayRequest(peer string, batch *wire.CommandBatch) {
+func (r *Router) receiveRelayRequest(peer string, batch *logwire.CommandBatch) {
 	if r.target.Primary != r.name {
 		return
 	}
 	for _, command := range batch.Commands {
 		done := func(response *wire.Response) {
-			reply := &wire.RelayReply{GatewayNonce: batch.GatewayNonce, Token: command.Token, Response: response}
-			r.effects.Send(peer, &wire.PeerMessage{RelayReply: reply})
+			reply := &peerwire.RelayReply{GatewayNonce: batch.GatewayNonce, Token: command.Token, Response: response}
+			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply})
 		}
 		if request := command.Request.GetAdminister(); request != nil {
 			r.effects.Administer(request, done)
@@ -37,7 +39,7 @@ func (r *Router) abandonRelayedCalls() {
 	}
 }
 
-func (r *Router) receiveRelayReply(peer string, reply *wire.RelayReply) {
+func (r *Router) receiveRelayReply(peer string, reply *peerwire.RelayReply) {
 	call := r.forwarder.callByToken[reply.Token]
 	if call == nil || reply.Response == nil {
 		return

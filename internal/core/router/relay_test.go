@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -12,7 +13,7 @@ func TestRelayedReadGetsUnavailableOnlyFromTheCurrentPrimary(t *testing.T) {
 	f := newFixture(t, View{Primary: "current", Term: 2, Lagging: true})
 	read := f.submit(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: "/file"}}})
 	response := wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the state was replaced")
-	reply := &wire.PeerMessage{RelayReply: &wire.RelayReply{GatewayNonce: testNonce, Token: read.token, Response: response}}
+	reply := &peerwire.PeerMessage{RelayReply: &peerwire.RelayReply{GatewayNonce: testNonce, Token: read.token, Response: response}}
 	f.router.Step("deposed", reply)
 	require.Nil(t, f.responses[read])
 	f.router.Step("current", reply)

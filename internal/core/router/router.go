@@ -10,6 +10,8 @@ package router
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -25,7 +27,7 @@ const (
 // Call is a validated request and the function that receives its response, exactly once.
 type Call struct {
 	Request *wire.Request
-	Caller  *wire.Caller
+	Caller  *logwire.Caller
 	Done    func(*wire.Response)
 	// Owner is for the submitter.
 	Owner any
@@ -54,14 +56,14 @@ type View struct {
 	// CreditBytes is the primary's bound on this gateway's unanswered small, and large, mutations. One is always allowed.
 	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.
-	Membership *wire.Membership
+	Membership *peerwire.Membership
 }
 
 // Effects receives the I/O that a Router requests. No method may block or call back into the Router.
 type Effects interface {
 	// Send transmits message at most once; peer can be the local replica. It must be safe to call
 	// from wherever Call.Done is called.
-	Send(peer string, message *wire.PeerMessage)
+	Send(peer string, message *peerwire.PeerMessage)
 	// CountQueuedBytes returns the size of the forwarded requests and relayed replies for peer that have not left yet.
 	CountQueuedBytes(peer string) int
 	// ExecuteReads answers calls from local state that has applied minIndex, or with UNAVAILABLE.
@@ -157,12 +159,12 @@ func (r *Router) resendAll() {
 }
 
 // Accepts reports whether message is for the Router rather than for the replica's core.
-func Accepts(message *wire.PeerMessage) bool {
+func Accepts(message *peerwire.PeerMessage) bool {
 	return message.ReadIndexReply != nil || message.RelayRequest != nil || message.RelayReply != nil
 }
 
 // Step processes a message from a replica of this cell.
-func (r *Router) Step(peer string, message *wire.PeerMessage) {
+func (r *Router) Step(peer string, message *peerwire.PeerMessage) {
 	switch {
 	case message.ReadIndexReply.GetGatewayNonce() == r.nonce:
 		r.receiveReadIndex(peer, message.ReadIndexReply)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -21,7 +23,7 @@ type fixture struct {
 	router *Router
 	now    time.Duration
 
-	commands      []*wire.Command
+	commands      []*logwire.Command
 	askedPeers    []string
 	executedReads []*Call
 	responses     map[*Call]*wire.Response
@@ -36,8 +38,8 @@ func newFixture(t *testing.T, view View) *fixture {
 	return f
 }
 
-func (f *fixture) Send(peer string, message *wire.PeerMessage) {
-	batch := &wire.CommandBatch{}
+func (f *fixture) Send(peer string, message *peerwire.PeerMessage) {
+	batch := &logwire.CommandBatch{}
 	require.NoError(f.t, batch.UnmarshalVT(message.CommandBatch))
 	f.commands = append(append(f.commands, batch.Commands...), message.RelayRequest.GetCommands()...)
 	if message.ReadIndexRequest != nil {
@@ -243,7 +245,7 @@ func TestCreditLimitsOnlyMutationsWithoutPriority(t *testing.T) {
 
 func TestDeposedPrimaryForwardsOnlyItsOwnCalls(t *testing.T) {
 	f := newFixture(t, View{Primary: "gateway"})
-	f.router.Step("backup", &wire.PeerMessage{RelayRequest: &wire.CommandBatch{Commands: []*wire.Command{{Request: newWrite(0)}}}})
+	f.router.Step("backup", &peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{Commands: []*logwire.Command{{Request: newWrite(0)}}}})
 	own := f.submit(newWrite(0))
 	require.Len(t, f.takeSentTokens(), 2)
 	f.router.SetView(View{Primary: "successor", CreditBytes: MaxCreditBytes})

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ type aclTable struct {
 func (m *Machine) RulesIndex() uint64 { return m.acl.Load().index }
 
 // IsPermitted reports whether caller has any of the bits of permission on path.
-func (m *Machine) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
+func (m *Machine) IsPermitted(caller *logwire.Caller, path string, permission uint32) bool {
 	return m.acl.Load().isPermitted(caller, path, permission)
 }
 
@@ -48,7 +49,7 @@ type Rules aclTable
 func (m *Machine) GetRules() *Rules { return (*Rules)(m.acl.Load()) }
 
 // IsPermitted is Machine.IsPermitted for these rules.
-func (r *Rules) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
+func (r *Rules) IsPermitted(caller *logwire.Caller, path string, permission uint32) bool {
 	return (*aclTable)(r).isPermitted(caller, path, permission)
 }
 
@@ -57,7 +58,7 @@ func (r *Rules) AdmitsSeveralPrincipals() bool {
 	return len(r.ruleCounts) > 1 || r.ruleCounts[anyPrincipal] > 0
 }
 
-func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bool {
+func (t *aclTable) isPermitted(caller *logwire.Caller, path string, mask uint32) bool {
 	if caller == nil || caller.Operator {
 		return true
 	}
@@ -73,7 +74,7 @@ func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bo
 	return false
 }
 
-func (t *aclTable) require(caller *wire.Caller, path string, mask uint32) *wire.Error {
+func (t *aclTable) require(caller *logwire.Caller, path string, mask uint32) *wire.Error {
 	if t.isPermitted(caller, path, mask) {
 		return nil
 	}
@@ -87,7 +88,7 @@ func (t *aclTable) require(caller *wire.Caller, path string, mask uint32) *wire.
 		caller.Principal, strings.Join(names, " or "), path)
 }
 
-func (t *aclTable) requireAll(caller *wire.Caller, paths []string, mask uint32) *wire.Error {
+func (t *aclTable) requireAll(caller *logwire.Caller, paths []string, mask uint32) *wire.Error {
 	for _, path := range paths {
 		if err := t.require(caller, path, mask); err != nil {
 			return err
@@ -98,7 +99,7 @@ func (t *aclTable) requireAll(caller *wire.Caller, paths []string, mask uint32) 
 
 // authorize checks the paths of a mutation or a read. The ownership of a session is checked where
 // the session is looked up.
-func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (t *aclTable) authorize(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	if caller == nil || caller.Operator {
 		return nil
 	}
@@ -116,7 +117,7 @@ func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.E
 	return nil
 }
 
-func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *wire.Caller) *wire.Error {
+func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *logwire.Caller) *wire.Error {
 	for _, condition := range transaction.Conditions {
 		mask := wire.PermissionRead
 		if condition.Kind == wire.Condition_SEQUENCER {
@@ -134,12 +135,12 @@ func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *w
 	return nil
 }
 
-func (t *aclTable) hasAnyPermission(caller *wire.Caller) bool {
+func (t *aclTable) hasAnyPermission(caller *logwire.Caller) bool {
 	return caller == nil || caller.Operator || t.ruleCounts[caller.Principal] > 0 || t.ruleCounts[anyPrincipal] > 0
 }
 
 // requireAnyRule keeps a principal without any permission from using up the session quota.
-func (t *aclTable) requireAnyRule(caller *wire.Caller) *wire.Error {
+func (t *aclTable) requireAnyRule(caller *logwire.Caller) *wire.Error {
 	if t.hasAnyPermission(caller) {
 		return nil
 	}
@@ -186,7 +187,7 @@ func (m *Machine) setACLRule(rule *wire.AclRule) *wire.Error {
 }
 
 // listRules returns the rules that caller may change.
-func (t *aclTable) listRules(caller *wire.Caller) *wire.AclList {
+func (t *aclTable) listRules(caller *logwire.Caller) *wire.AclList {
 	list := new(wire.AclList)
 	for subject, permissions := range t.rules {
 		if t.isPermitted(caller, subject.path, wire.PermissionAdmin) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -20,9 +21,9 @@ func TestAdministratorOfASubtreeLeavesAccessRulesForAnother(t *testing.T) {
 	for index := range maxACLRules {
 		requests = append(requests, newRule("/first", fmt.Sprint(index)))
 	}
-	require.Nil(t, h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "first"}, requests...))[0].Error)
+	require.Nil(t, h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "first"}, requests...))[0].Error)
 
-	failure := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "second"}, newRule("/second", "member")))[0].Error
+	failure := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "second"}, newRule("/second", "member")))[0].Error
 	require.Contains(t, []wire.Code{wire.Code_CODE_UNSPECIFIED, wire.Code_QUOTA_EXCEEDED}, failure.GetCode())
 	knownissue.ExpectFailure(t, "principal-limits", failure == nil)
 }

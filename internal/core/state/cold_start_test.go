@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -16,7 +17,7 @@ func TestColdStartRaisesCountersAndKeepsLocksAndWatchHistory(t *testing.T) {
 		holderID := h.openSession("holder")
 		sequencer := h.requireSuccess(newRequest(&wire.Acquire{Path: "/held", SessionId: holderID})).GetAcquire().Sequencer
 
-		h.applyLogEntry(&wire.Entry{ColdStartFloor: floor})
+		h.applyLogEntry(&logwire.Entry{ColdStartFloor: floor})
 		h.reopen()
 		require.Equal(t, expected, h.openSession("next"))
 		require.Equal(t, expected, h.cycleLock("/next", expected))
@@ -32,10 +33,10 @@ func TestColdStartAfterAnUpgradeFollowsTheClock(t *testing.T) {
 	var previousID uint64
 	for _, coldStartTime := range []uint64{2000, 3000} {
 		h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-		h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
-		h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
+		h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+		h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
 		h.reopen()
-		h.applyLogEntry(&wire.Entry{ColdStartFloor: coldStartTime})
+		h.applyLogEntry(&logwire.Entry{ColdStartFloor: coldStartTime})
 		sessionID := h.openSession("next")
 		require.Greater(t, sessionID, max(previousID, floor))
 		previousID = sessionID
@@ -48,14 +49,14 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 		var previousID uint64
 		for index, isUpgraded := range []bool{false, true, false} {
 			h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-			h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+			h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
 			if isUpgraded {
-				h.applyLogEntry(&wire.Entry{ColdStartFloor: 1})
-				h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
+				h.applyLogEntry(&logwire.Entry{ColdStartFloor: 1})
+				h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
 			}
 			require.NoError(t, PrepareRestore(h.store))
 			h.reopen()
-			h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: upgradeTime + 1000*uint64(index+1)}})
+			h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: upgradeTime + 1000*uint64(index+1)}})
 			sessionID := h.openSession("next")
 			require.Greater(t, sessionID, previousID, "floor %d, restore %d", floor, index)
 			previousID = sessionID
@@ -67,10 +68,10 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 func TestUpgradeWithASlowClockKeepsTheCountersIncreasingAndBelow2To53(t *testing.T) {
 	const floor = 1_800_000_000_000_000
 	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
-	h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: 1000})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: 1000})
 	require.EqualValues(t, floor+1, h.openSession("before"))
-	h.applyLogEntry(&wire.Entry{ColdStartFloor: floor + 1000})
+	h.applyLogEntry(&logwire.Entry{ColdStartFloor: floor + 1000})
 	sessionID := h.openSession("after")
 	require.Greater(t, sessionID, uint64(floor+1<<52))
 	require.Less(t, sessionID, uint64(1<<53))

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 const anyFingerprint = 0
 
 // applyCommand deduplicates and executes a mutation, and leaves its response in m.reply.
-func (m *Machine) applyCommand(request *wire.Request, caller *wire.Caller) {
+func (m *Machine) applyCommand(request *wire.Request, caller *logwire.Caller) {
 	m.reply.reset()
 	m.events.closeRevision()
 	m.beginCommandStep()
@@ -38,7 +39,7 @@ func (m *Machine) completeReply(err *wire.Error) {
 }
 
 // execute performs a mutation. If it returns an error, it has changed nothing.
-func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) execute(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	if err := m.authorizeMutation(request, caller); err != nil && !m.isOwnRepeatWithoutID(request, caller) {
 		return err
 	}
@@ -79,7 +80,7 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 
 // isOwnRepeatWithoutID reports whether request is an acquire without a client's request ID, for a claim that caller already
 // has. No stored result answers such a repeat, and a denial would hide the claim.
-func (m *Machine) isOwnRepeatWithoutID(request *wire.Request, caller *wire.Caller) bool {
+func (m *Machine) isOwnRepeatWithoutID(request *wire.Request, caller *logwire.Caller) bool {
 	acquire := request.GetAcquire()
 	if acquire == nil || request.Id.GetGatewayNonce() == 0 || !m.isRepeatedAcquire(acquire) {
 		return false
@@ -172,7 +173,7 @@ func (m *Machine) hashReplayedResult(fingerprint uint64, encoded []byte) {
 
 // recordCancellation makes CANCELLED the result of the request with id, unless that request has a
 // result or can no longer be executed.
-func (m *Machine) recordCancellation(id *wire.RequestId, caller *wire.Caller) *wire.Error {
+func (m *Machine) recordCancellation(id *wire.RequestId, caller *logwire.Caller) *wire.Error {
 	if defect.IsEnabled(defect.ForgetEarlyCancellation) {
 		return nil
 	}

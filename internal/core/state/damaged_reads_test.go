@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -16,7 +17,7 @@ func TestResumedWatchOmitsNoEventOfADamagedHistory(t *testing.T) {
 	createEveryKind(h)
 	for _, floor := range []uint64{10, 20} { // A cold start leaves revisions without events too.
 		h.requireSuccess(newPutRequest("/a", nil), newPutRequest("/b", nil))
-		h.applyLogEntry(&wire.Entry{ColdStartFloor: floor})
+		h.applyLogEntry(&logwire.Entry{ColdStartFloor: floor})
 	}
 	for afterRevision := uint64(1); afterRevision <= h.Position().Revision; afterRevision++ {
 		expected, _, err := h.ReadEvents(afterRevision, 100)

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
-	const pressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	const pressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	h := newHarness(t, 0)
 	var sessionIDs []uint64
 	for range 4 {
@@ -24,7 +25,7 @@ func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
 	for _, sessionID := range sessionIDs[:2] {
 		require.Nil(t, h.submitUnderPressure(pressure, nil, newRequest(&wire.CloseSession{SessionId: sessionID})).Error)
 		h.reopen()
-		output := h.applyLogEntries(&wire.Entry{DiskPressure: pressure, ClockAdvanceNs: int64(time.Second)})
+		output := h.applyLogEntries(&logwire.Entry{DiskPressure: pressure, ClockAdvanceNs: int64(time.Second)})
 		require.False(t, output.Position.HasDueWork, "the primary would propose entries without a pause")
 		require.Empty(t, getLock().Holders)
 	}
@@ -41,13 +42,13 @@ func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
 
 // A refusal would say that the session has no claim.
 func TestRepeatedAcquireIsNotRefusedForDiskSpace(t *testing.T) {
-	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+	for _, pressure := range []logwire.DiskPressure{logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
 		h := newHarness(t, 0)
 		var sessionIDs []uint64
 		for range 3 {
 			sessionIDs = append(sessionIDs, h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id)
 		}
-		acquire := func(pressure wire.DiskPressure, sessionIndex int) *wire.Error {
+		acquire := func(pressure logwire.DiskPressure, sessionIndex int) *wire.Error {
 			return h.submitUnderPressure(pressure, nil, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[sessionIndex], Wait: true})).Error
 		}
 		require.Nil(t, acquire(0, 0))

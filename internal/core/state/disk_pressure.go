@@ -3,6 +3,7 @@ package state
 import (
 	"strings"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // checkDiskPressure returns an error if the current entry says that the disks have no space for request.
 func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
-	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES && request.GetTransaction() != nil && needsStorageQuota(request) ||
+	if m.diskPressure >= logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES && request.GetTransaction() != nil && needsStorageQuota(request) ||
 		m.isRefusingAcquires() && request.GetAcquire() != nil && !m.isRepeatedAcquire(request.GetAcquire()) {
 		return newDiskPressureError()
 	}
@@ -50,11 +51,11 @@ func (m *Machine) isRepeatedAcquire(request *wire.Acquire) bool {
 }
 
 func (m *Machine) isRefusingAcquires() bool {
-	return m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	return m.diskPressure >= logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 }
 
 func (m *Machine) isRefusingGrowth() bool {
-	return m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH && m.hasFormat5()
+	return m.diskPressure >= logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH && m.hasFormat5()
 }
 
 func countChangedSettings(change *wire.ChangeGroup) uint64 { return uint64(max(len(change.Costs), 1)) }
@@ -107,7 +108,7 @@ func (m *Machine) isRemoval(request *wire.Request) bool {
 	}
 }
 
-// HistoryKinds holds the first bytes of the keys that wire.Entry.DropsHistories deletes.
+// HistoryKinds holds the first bytes of the keys that logwire.Entry.DropsHistories deletes.
 const HistoryKinds = string(kindLockHistory) + string(kindWatchHistory)
 
 func (m *Machine) dropHistories() {

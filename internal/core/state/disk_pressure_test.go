@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
-const refuseGrowth = wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
+const refuseGrowth = logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 
 func (h *harness) countStoredBytes() (totalBytes int) {
 	require.NoError(h.t, scanRange(h.store, nil, nil, func(key, value []byte) (bool, error) {
@@ -135,7 +136,7 @@ func TestRemovalsWithoutAnEffectHaveNoLimitAndUseNoneOfTheRefusals(t *testing.T)
 	h := newHarness(t, 0)
 	sessionID := h.openSession("user")
 	submitKeyed := func(request *wire.Request, key ...any) wire.Code {
-		return h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, setRequestKey(request, fmt.Sprint(key...))).GetError().GetCode()
+		return h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, setRequestKey(request, fmt.Sprint(key...))).GetError().GetCode()
 	}
 	for number := range 2500 {
 		require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete", number))
@@ -156,7 +157,7 @@ func TestUpgradeOnExhaustedDisksLeavesTheAllowanceOfSessions(t *testing.T) {
 	for range maxExtraSessionCount {
 		h.openSession("user")
 	}
-	h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, DiskPressure: refuseGrowth})
+	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, DiskPressure: refuseGrowth})
 	for range maxExtraSessionCount {
 		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error)
 	}
@@ -164,7 +165,7 @@ func TestUpgradeOnExhaustedDisksLeavesTheAllowanceOfSessions(t *testing.T) {
 }
 
 func TestAdministrationWorksOnFullDisks(t *testing.T) {
-	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+	for _, pressure := range []logwire.DiskPressure{logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
 		h := newHarness(t, 0)
 		h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""))
 		for _, request := range []*wire.Request{

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -35,8 +36,8 @@ type dispatchLoad struct {
 	requestCount                        uint64
 	actionsByRound                      map[int][]func()
 	freeLockPaths, createdPaths         []string
-	entry                               *wire.Entry
-	reads                               *wire.CommandBatch
+	entry                               *logwire.Entry
+	reads                               *logwire.CommandBatch
 }
 
 func newDispatchLoad(fileCount, sessionCount int) *dispatchLoad {
@@ -100,7 +101,7 @@ func (l *dispatchLoad) addMutation(sessionID, expected uint64, request *wire.Req
 		request.Id = &wire.RequestId{SessionId: sessionID, Number: l.requestCount, LowestOutstanding: l.requestCount}
 	}
 	batch := l.entry.Batches[0]
-	batch.Commands = append(batch.Commands, &wire.Command{Token: expected, Request: request})
+	batch.Commands = append(batch.Commands, &logwire.Command{Token: expected, Request: request})
 }
 
 func (l *dispatchLoad) addWrite(operation *wire.FileOperation, conditions ...*wire.Condition) {
@@ -182,7 +183,7 @@ func (l *dispatchLoad) renewWorker() {
 
 func (l *dispatchLoad) addFileRead(path string, expected uint64) {
 	request := &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path}}}
-	l.reads.Commands = append(l.reads.Commands, &wire.Command{Token: expected, Request: request})
+	l.reads.Commands = append(l.reads.Commands, &logwire.Command{Token: expected, Request: request})
 }
 
 func (l *dispatchLoad) readFile(path string) { l.addFileRead(path, l.versionByPath[path]) }
@@ -191,7 +192,7 @@ func (l *dispatchLoad) checkSequencer(offset, expected uint64) {
 	shard := l.drawShard()
 	check := &wire.CheckSequencer{Path: formatShardPath(shard), Sequencer: l.firstSequencer + uint64(shard) + offset}
 	request := &wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}
-	l.reads.Commands = append(l.reads.Commands, &wire.Command{Token: expected, Request: request})
+	l.reads.Commands = append(l.reads.Commands, &logwire.Command{Token: expected, Request: request})
 }
 
 // generateArrivals calls arrive for the current round's part of a Poisson process.
@@ -202,10 +203,10 @@ func (l *dispatchLoad) generateArrivals(ratePerSecond float64, arrive func()) {
 }
 
 // generateRound returns the next entry, and the reads that follow it.
-func (l *dispatchLoad) generateRound(rateFactor float64) (*wire.Entry, *wire.CommandBatch) {
+func (l *dispatchLoad) generateRound(rateFactor float64) (*logwire.Entry, *logwire.CommandBatch) {
 	l.roundIndex++
-	l.entry, l.reads = &wire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()}, new(wire.CommandBatch)
-	l.entry.Batches = []*wire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%gatewayCount)}}
+	l.entry, l.reads = &logwire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()}, new(logwire.CommandBatch)
+	l.entry.Batches = []*logwire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%gatewayCount)}}
 	for _, action := range l.actionsByRound[l.roundIndex] {
 		action()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -12,7 +13,7 @@ import (
 func newHarnessWithFormat(t *testing.T, format uint32) *harness {
 	t.Helper()
 	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, StateFormat: format}})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: format}})
 	return h
 }
 
@@ -50,6 +51,6 @@ func TestResultOfFormat4KeepsItsSequencer(t *testing.T) {
 	for range 2 {
 		require.True(t, h.requireSuccess(newFencedPut("truck", "/l", sequencer)).Deduplicated)
 		require.Equal(t, wire.Code_REQUEST_ID_REUSED, h.submitRequest(newFencedPut("truck", "/l", sequencer+1)).GetError().GetCode())
-		h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5})
+		h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5})
 	}
 }

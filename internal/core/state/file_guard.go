@@ -7,13 +7,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // maxGuardEventBytes bounds the work of one wire.FileGuard. It decides results, so it is part of the state format.
 const maxGuardEventBytes = 256 << 10
 
-func (m *Machine) checkFileGuard(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) checkFileGuard(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	guard := request.GetFileGuard()
 	if guard == nil || !m.hasFormat5() {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -63,11 +64,11 @@ func TestGuardOfASubtreeNeedsARecentRevision(t *testing.T) {
 func TestGuardOfAnEmptyFileAppliesFromFormat5(t *testing.T) {
 	h := newHarnessWithFormat(t, wire.StateFormat4)
 	h.requireSuccess(newPutRequest("/full", []byte("content")), newPutRequest("/empty", nil), newGuardedPut(&wire.FileGuard{Path: "/full"}))
-	h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5})
+	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5})
 	require.Equal(t, wire.Code_FAILED_PRECONDITION, h.submitRequest(newGuardedPut(&wire.FileGuard{Path: "/full"})).GetError().GetCode())
 	h.requireSuccess(newGuardedPut(&wire.FileGuard{Path: "/empty"}), newGuardedPut(&wire.FileGuard{Path: "/absent"}))
 
 	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "writer", Permissions: wire.PermissionWrite}}))
-	responses := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "writer"}, newGuardedPut(&wire.FileGuard{Path: "/full"})))
+	responses := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "writer"}, newGuardedPut(&wire.FileGuard{Path: "/full"})))
 	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -79,7 +80,7 @@ func (m *Machine) readFileRecord(kind byte, path string) (fileRecord, error) {
 	return decodeFileRecord(m.key, value)
 }
 
-func (m *Machine) executeTransaction(transaction *wire.Transaction, caller *wire.Caller) *wire.Error {
+func (m *Machine) executeTransaction(transaction *wire.Transaction, caller *logwire.Caller) *wire.Error {
 	if err := m.checkConditions(transaction.Conditions); err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func (m *Machine) checkConditions(conditions []*wire.Condition) *wire.Error {
 	return nil
 }
 
-func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []fileInfo, caller *wire.Caller) *wire.Error {
+func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []fileInfo, caller *logwire.Caller) *wire.Error {
 	var addedBytes, freedBytes uint64
 	for index, operation := range operations {
 		if replaced[index].exists() {
@@ -157,7 +158,7 @@ func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []f
 	return m.checkStorageQuota(addedBytes - freedBytes)
 }
 
-func (m *Machine) checkEphemeralOwner(put *wire.FileOperation, operations []*wire.FileOperation, replaced []fileInfo, caller *wire.Caller) *wire.Error {
+func (m *Machine) checkEphemeralOwner(put *wire.FileOperation, operations []*wire.FileOperation, replaced []fileInfo, caller *logwire.Caller) *wire.Error {
 	id := put.EphemeralSessionId
 	_, owner, err := m.authenticateSession(id, caller, cmp.Or(newSecretDigest(put.EphemeralSessionSecret), m.secret))
 	if err != nil {

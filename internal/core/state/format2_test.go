@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -58,7 +59,7 @@ func TestFormat2KeepsItsEffects(t *testing.T) {
 	h.retainResults(1100, wire.MinResultRetention)
 	h.reopen()
 	h.requireSuccess(newRequest(&wire.CloseSession{SessionId: closedID}))
-	h.applyLogEntry(&wire.Entry{ExtendLeases: true})
+	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 	for range 9 {
 		h.advanceClock(8 * time.Minute)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -21,16 +22,16 @@ func FuzzValidatedRequests(f *testing.F) {
 	for _, path := range scriptPaths {
 		script, err := os.ReadFile(path)
 		require.NoError(f, err)
-		batch := new(wire.CommandBatch)
+		batch := new(logwire.CommandBatch)
 		for line := range strings.Lines(string(script)) {
 			if request := new(wire.Request); prototext.Unmarshal([]byte(line), request) == nil && request.Operation != nil {
-				batch.Commands = append(batch.Commands, &wire.Command{Request: request, Token: 500, Caller: &wire.Caller{Operator: true}})
+				batch.Commands = append(batch.Commands, &logwire.Command{Request: request, Token: 500, Caller: &logwire.Caller{Operator: true}})
 			}
 		}
 		f.Add(wire.AppendMessage(nil, batch))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		batch := new(wire.CommandBatch)
+		batch := new(logwire.CommandBatch)
 		if batch.UnmarshalVT(data) != nil {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -33,7 +34,7 @@ func drawValue[Value any](t *rapid.T, label string, values ...Value) Value {
 	return rapid.SampledFrom(values).Draw(t, label)
 }
 
-func (g *logGenerator) drawEntry() *wire.Entry {
+func (g *logGenerator) drawEntry() *logwire.Entry {
 	var requests []*wire.Request
 	for range rapid.IntRange(0, 8).Draw(g.t, "request count") {
 		kind := drawValue(g.t, "delivery", "new", "new", "new", "new", "new", "delayed", "copy")

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -22,7 +23,7 @@ var defaultGroupSettings = GroupSettings{
 }
 
 // executeGroupMutation is the part of execute for shard groups.
-func (m *Machine) executeGroupMutation(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) executeGroupMutation(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_ChangeGroup:
 		return m.changeGroup(operation.ChangeGroup, caller)
@@ -45,7 +46,7 @@ func (m *Machine) executeGroupMutation(request *wire.Request, caller *wire.Calle
 
 // authorizeMutation requires the admin permission for the change of a group, because its workers usually have the write
 // permission for the files below it. In format 3 that was enough.
-func (m *Machine) authorizeMutation(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) authorizeMutation(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	change := request.GetChangeGroup()
 	if change != nil && change.Action != wire.ChangeGroup_CREATE && m.hasFormat4() {
 		return m.pendingACL.require(caller, change.Path, wire.PermissionAdmin)
@@ -53,7 +54,7 @@ func (m *Machine) authorizeMutation(request *wire.Request, caller *wire.Caller) 
 	return m.pendingACL.authorize(request, caller)
 }
 
-func (m *Machine) changeGroup(request *wire.ChangeGroup, caller *wire.Caller) *wire.Error {
+func (m *Machine) changeGroup(request *wire.ChangeGroup, caller *logwire.Caller) *wire.Error {
 	if request.Action == wire.ChangeGroup_CREATE {
 		return m.createGroup(request.Path, request.Settings, caller.GetPrincipal())
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -87,7 +88,7 @@ func (m *Machine) canReceiveShard(w *worker, index uint32) bool {
 	return index < g.ShardCount && !g.shardSettings[index].IsDisabled &&
 		m.isAlive(s) && !s.isRevoked && !w.isLeaving && !m.newCordonCheck(g, m.pendingACL)(w) &&
 		(w.claimCount < m.getShardLimit(g) || g.pins[index] == w.name) &&
-		m.diskPressure < wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && m.checkClaimQuota(s) == nil
+		m.diskPressure < logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && m.checkClaimQuota(s) == nil
 }
 
 // revokeShard asks owner, which may be nil, to release its grant, unless it has been asked.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -94,7 +95,7 @@ func (m *Machine) setShardFailure(g *group, index uint32, failure shardFailure) 
 	m.groups.shardFailureCount += uint64(storeShardRecord(m, g, tagShardFailure, g.shardFailures, index, failure))
 }
 
-func (m *Machine) reportShardFailure(request *wire.ReportShardFailure, caller *wire.Caller) *wire.Error {
+func (m *Machine) reportShardFailure(request *wire.ReportShardFailure, caller *logwire.Caller) *wire.Error {
 	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -126,7 +127,7 @@ func (m *Machine) checkShardQuota(g *group, shardCount uint32, principal string)
 }
 
 func (m *Machine) checkGroupStorage(addedBytes uint64) *wire.Error {
-	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES {
+	if m.diskPressure >= logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES {
 		return newDiskPressureError()
 	}
 	return m.checkStorageQuota(addedBytes)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ func (h *harness) setShardCount(principal, path string, shardCount uint32) *wire
 	if h.groups.byPath[path] == nil {
 		change.Action = wire.ChangeGroup_CREATE
 	}
-	return h.applyLogEntry(newLogEntry(&wire.Caller{Principal: principal, Operator: true}, newRequest(change)))[0].Error
+	return h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: principal, Operator: true}, newRequest(change)))[0].Error
 }
 
 func requireQuotaError(t *testing.T, err *wire.Error, expectedText string) {
@@ -89,7 +90,7 @@ func TestFullCellAcceptsCordonsPinsAndDisabledShards(t *testing.T) {
 	entry := newLogEntry(nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"), newGroupRequest(wire.ChangeGroup_PIN, 0, "w"),
 		newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""),
 		newRequest(&wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Index: 1, Cost: 2}}}))
-	entry.DiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
+	entry.DiskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
 	for _, response := range h.applyLogEntry(entry) {
 		require.Nil(t, response.Error)
 	}

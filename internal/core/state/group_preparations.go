@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -49,7 +50,7 @@ func (m *Machine) cancelPreparation(successor *worker, index uint32, cause wire.
 	m.setPreparation(successor.group, index, preparation{})
 }
 
-func (m *Machine) reportPreparations(request *wire.ReportPreparations, caller *wire.Caller) *wire.Error {
+func (m *Machine) reportPreparations(request *wire.ReportPreparations, caller *logwire.Caller) *wire.Error {
 	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
 	if err.GetCode() == wire.Code_NOT_FOUND {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -290,7 +291,7 @@ func (m *Machine) newCordonCheck(g *group, acl *aclTable) func(*worker) bool {
 	return func(w *worker) bool {
 		if s := m.sessions.get(w.session); !w.isPrivileged && (principal == nil || *principal != s.principal) {
 			principal = &s.principal
-			isPermitted = acl.isPermitted(&wire.Caller{Principal: string(m.sessions.text.get(s.principal))}, g.path, wire.PermissionLock)
+			isPermitted = acl.isPermitted(&logwire.Caller{Principal: string(m.sessions.text.get(s.principal))}, g.path, wire.PermissionLock)
 		}
 		return g.hasCordonOf(w) || !w.isPrivileged && !isPermitted
 	}

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
 // maxShardsPerViewStep keeps Apply waiting for about as many lookups as a page of a listing has.
@@ -169,7 +169,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes, h.LeaseClock
 	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(m.getShardLimit(g)), maps.Clone(g.pins)
 	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims), uint64(g.ShardCount)))
-	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES {
+	if m.diskPressure >= logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES {
 		view.FreeClaimCount = 0
 	}
 	view.HasFormat4, view.HasFormat5, view.Workers = m.hasFormat4(), m.hasFormat5(), view.Workers[:0]

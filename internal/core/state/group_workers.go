@@ -7,13 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // startPeriodCount is the length of a group's start, in units of its StartDelay.
 const startPeriodCount = 5
 
-func (m *Machine) joinGroup(request *wire.JoinGroup, caller *wire.Caller) *wire.Error {
+func (m *Machine) joinGroup(request *wire.JoinGroup, caller *logwire.Caller) *wire.Error {
 	sessionReference, owner, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
@@ -103,7 +104,7 @@ func (m *Machine) checkNewWorker(owner *session, groupPath string) *wire.Error {
 		checkQuota("the limit of groups per session", uint64(len(m.groups.workersBySession[owner.id]))+1, maxGroupsPerSession))
 }
 
-func (m *Machine) findOrCreateGroup(request *wire.JoinGroup, caller *wire.Caller) (*group, *wire.Error) {
+func (m *Machine) findOrCreateGroup(request *wire.JoinGroup, caller *logwire.Caller) (*group, *wire.Error) {
 	if m.groups.byPath[request.Path] == nil && request.Settings.GetShardCount() != 0 {
 		if err := m.pendingACL.require(caller, request.Path, wire.PermissionWrite); err != nil {
 			return nil, err
@@ -159,14 +160,14 @@ func (m *Machine) checkWorkerAcquire(request *wire.Acquire) *wire.Error {
 	return nil
 }
 
-func (m *Machine) authenticateWorker(path string, sessionID uint64, caller *wire.Caller) (*worker, *wire.Error) {
+func (m *Machine) authenticateWorker(path string, sessionID uint64, caller *logwire.Caller) (*worker, *wire.Error) {
 	if _, _, err := m.authenticateSession(sessionID, caller, m.secret); err != nil {
 		return nil, err
 	}
 	return m.findGroupWorker(path, sessionID)
 }
 
-func (m *Machine) leaveGroup(request *wire.LeaveGroup, caller *wire.Caller) *wire.Error {
+func (m *Machine) leaveGroup(request *wire.LeaveGroup, caller *logwire.Caller) *wire.Error {
 	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
 	switch {
 	case err != nil || w.isLeaving:
@@ -209,7 +210,7 @@ func (m *Machine) findWorkerGrant(w *worker, index uint32, sequencer uint64) (re
 		w.sessionID, index, w.group.path, sequencer)
 }
 
-func (m *Machine) releaseShards(request *wire.ReleaseShards, caller *wire.Caller) *wire.Error {
+func (m *Machine) releaseShards(request *wire.ReleaseShards, caller *logwire.Caller) *wire.Error {
 	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
 	if err.GetCode() == wire.Code_NOT_FOUND {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -25,7 +26,7 @@ type harness struct {
 // newHarness returns an initialized machine on an in-memory store.
 func newHarness(t require.TestingT, floor uint64) *harness {
 	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor}})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
 	return h
 }
 
@@ -40,10 +41,10 @@ func (h *harness) reopen() { h.Machine = openHarness(h.t, h.store, h.bounds).Mac
 
 // applyLogEntries decodes bodies without copying and overwrites the encoded bytes afterwards, which
 // exposes anything that the machine or its output retains.
-func (h *harness) applyLogEntries(bodies ...*wire.Entry) Output {
+func (h *harness) applyLogEntries(bodies ...*logwire.Entry) Output {
 	var entries []Entry
 	for index, body := range bodies {
-		encoded, decoded := wire.AppendMessage(nil, body), new(wire.Entry)
+		encoded, decoded := wire.AppendMessage(nil, body), new(logwire.Entry)
 		defer clear(encoded)
 		require.NoError(h.t, decoded.UnmarshalVTUnsafe(encoded))
 		entries = append(entries, Entry{Index: h.Position().Index + uint64(index) + 1, Term: 1, Body: decoded})
@@ -54,7 +55,7 @@ func (h *harness) applyLogEntries(bodies ...*wire.Entry) Output {
 	return output
 }
 
-func (h *harness) applyLogEntry(body *wire.Entry) (responses []*wire.Response) {
+func (h *harness) applyLogEntry(body *logwire.Entry) (responses []*wire.Response) {
 	for _, result := range h.applyLogEntries(body).Results {
 		responses = append(responses, result.Response)
 	}
@@ -62,7 +63,7 @@ func (h *harness) applyLogEntry(body *wire.Entry) (responses []*wire.Response) {
 }
 
 func (h *harness) advanceClock(duration time.Duration) {
-	h.applyLogEntry(&wire.Entry{ClockAdvanceNs: int64(duration)})
+	h.applyLogEntry(&logwire.Entry{ClockAdvanceNs: int64(duration)})
 }
 
 // completeDueWork returns the number of entries that it took.
@@ -115,12 +116,12 @@ func (h *harness) countKeys(kind byte) (keyCount int) {
 	return keyCount
 }
 
-func newLogEntry(caller *wire.Caller, requests ...*wire.Request) *wire.Entry {
-	batch := &wire.CommandBatch{GatewayNonce: testGatewayNonce}
+func newLogEntry(caller *logwire.Caller, requests ...*wire.Request) *logwire.Entry {
+	batch := &logwire.CommandBatch{GatewayNonce: testGatewayNonce}
 	for index, request := range requests {
-		batch.Commands = append(batch.Commands, &wire.Command{Token: uint64(index), Caller: caller, Request: request})
+		batch.Commands = append(batch.Commands, &logwire.Command{Token: uint64(index), Caller: caller, Request: request})
 	}
-	return &wire.Entry{Batches: []*wire.CommandBatch{batch}}
+	return &logwire.Entry{Batches: []*logwire.CommandBatch{batch}}
 }
 
 // newRequest wraps operation in the field of Request that has its type.

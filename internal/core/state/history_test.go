@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -55,7 +56,7 @@ func TestRestoreInvalidatesWatchCursors(t *testing.T) {
 		require.NoError(t, PrepareRestore(h.store))
 		h.reopen()
 		require.Zero(t, h.Position().Index)
-		h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor}})
+		h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
 		_, _, err := h.ReadEvents(cursor, 1)
 		require.ErrorIs(t, err, ErrCompacted)
 		require.Zero(t, h.countKeys(kindWatchHistory))
@@ -74,7 +75,7 @@ func TestHotLockKeepsHistoryOfQuietLock(t *testing.T) {
 	h.bounds.lockHistoryGenerationBytes = 8 << 10
 	acquire := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/quiet", SessionId: h.openSession("worker-7")}))
 	acquire.TimeUnixUs = 312
-	h.applyLogEntries(acquire, &wire.Entry{TimeUnixUs: 313, ClockAdvanceNs: int64(wire.DefaultSessionLease)})
+	h.applyLogEntries(acquire, &logwire.Entry{TimeUnixUs: 313, ClockAdvanceNs: int64(wire.DefaultSessionLease)})
 	sessionID := h.openSession("")
 	for range 2000 {
 		h.cycleLock("/hot", sessionID)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -51,7 +52,7 @@ func (h *header) initializeCounterOffset(floor, timeUnixUs uint64) uint64 {
 }
 
 // initialize applies the first Initialize entry of a cell, and ignores any later one.
-func (m *Machine) initialize(entry *wire.Initialize) {
+func (m *Machine) initialize(entry *logwire.Initialize) {
 	h, floor := &m.header, entry.Floor
 	if h.IsInitialized {
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -40,7 +41,7 @@ func (s *session) decodeLease(value []byte) error {
 	return record.getError("session lease")
 }
 
-func (m *Machine) renewSessions(request *wire.RenewSessions, caller *wire.Caller) *wire.Error {
+func (m *Machine) renewSessions(request *wire.RenewSessions, caller *logwire.Caller) *wire.Error {
 	m.references = m.references[:0]
 	var deniedIDs []uint64
 	for _, id := range request.SessionIds {

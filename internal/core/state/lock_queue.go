@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -88,7 +89,7 @@ func (m *Machine) isPermittedWaiter(c *claim) bool {
 }
 
 func (m *Machine) mayLock(c *claim, path string) bool {
-	caller := &wire.Caller{Principal: string(m.sessions.text.get(m.sessions.get(c.session).principal))}
+	caller := &logwire.Caller{Principal: string(m.sessions.text.get(m.sessions.get(c.session).principal))}
 	return m.pendingACL.isPermitted(caller, path, wire.PermissionLock)
 }
 

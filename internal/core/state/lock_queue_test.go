@@ -5,19 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func TestWaiterWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
 	h := newHarness(t, 0)
-	submitAs := func(caller *wire.Caller, request *wire.Request) *wire.Response {
+	submitAs := func(caller *logwire.Caller, request *wire.Request) *wire.Response {
 		response := h.applyLogEntry(newLogEntry(caller, request))[0]
 		require.Nil(t, response.Error)
 		return response
 	}
 	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "worker", Permissions: wire.PermissionLock}}))
 	var sessionIDs []uint64
-	for _, caller := range []*wire.Caller{nil, {Principal: "worker"}, {Principal: "operator", Operator: true}} {
+	for _, caller := range []*logwire.Caller{nil, {Principal: "worker"}, {Principal: "operator", Operator: true}} {
 		sessionID := submitAs(caller, newRequest(&wire.CreateSession{})).GetSession().Id
 		submitAs(caller, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID, Wait: true}))
 		sessionIDs = append(sessionIDs, sessionID)

@@ -4,10 +4,11 @@ import (
 	"cmp"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller *wire.Caller) *wire.Error {
+func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller *logwire.Caller) *wire.Error {
 	sessionReference, owner, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
@@ -133,7 +134,7 @@ func (m *Machine) findGrant(path string, sequencer uint64) (reference, *wire.Err
 	return none, wire.NewError(wire.Code_STALE_SEQUENCER, "sequencer %d is not a current grant of lock %q", sequencer, path)
 }
 
-func (m *Machine) releaseLock(request *wire.Release, caller *wire.Caller) *wire.Error {
+func (m *Machine) releaseLock(request *wire.Release, caller *logwire.Caller) *wire.Error {
 	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
@@ -150,7 +151,7 @@ func (m *Machine) releaseLock(request *wire.Release, caller *wire.Caller) *wire.
 	return nil
 }
 
-func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller) *wire.Error {
+func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *logwire.Caller) *wire.Error {
 	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
@@ -176,7 +177,7 @@ func isEarlyCancellation(request *wire.CancelAcquire, c *claim) bool {
 }
 
 // withdrawWaiter handles a cancellation with waiter_id. c is the session's claim, or nil.
-func (m *Machine) withdrawWaiter(request *wire.CancelAcquire, caller *wire.Caller, found reference, c *claim) *wire.Error {
+func (m *Machine) withdrawWaiter(request *wire.CancelAcquire, caller *logwire.Caller, found reference, c *claim) *wire.Error {
 	switch {
 	case c == nil:
 		// The cell cancels a waiter whose access rule was removed.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -24,7 +25,7 @@ type Entry struct {
 	Index, Term uint64
 	// Body may be nil. Its requests have passed wire.ValidateRequest. Apply neither modifies nor
 	// retains any part of it.
-	Body *wire.Entry
+	Body *logwire.Entry
 	// EncodedBody, if not nil, takes the place of Body.
 	EncodedBody []byte
 	// Metadata, if not nil, replaces Position.Metadata.
@@ -89,7 +90,7 @@ type Machine struct {
 	metadata   []byte
 	bounds     bounds
 	writes     writeBuffer
-	decoder    wire.EntryDecoder
+	decoder    logwire.EntryDecoder
 	prefetcher prefetcher
 	results    slab[sessionResult]
 	renewals   renewalLog
@@ -102,7 +103,7 @@ type Machine struct {
 	// pendingACL becomes acl at the end of the entry.
 	pendingACL *aclTable
 	// diskPressure is that of the current entry.
-	diskPressure wire.DiskPressure
+	diskPressure logwire.DiskPressure
 	// secret is that of the current command.
 	secret secretDigest
 	// chunkHashes has the hashes of recently written chunks of the lock history, by the hash of their key.
@@ -176,7 +177,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	}
 }
 
-func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Output) {
+func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Output) {
 	m.timeUnixUs, m.diskPressure = body.TimeUnixUs, body.DiskPressure
 	if body.Initialize != nil {
 		m.initialize(body.Initialize)
@@ -213,7 +214,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
 }
 
-func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, output *Output) {
+func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, output *Output) {
 	if needsResults {
 		output.Results = slices.Grow(output.Results, len(commands))
 	}

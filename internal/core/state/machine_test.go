@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/iterations"
@@ -73,7 +74,7 @@ func TestChecksumKeepsOverwrittenDifference(t *testing.T) {
 func TestSecondInitializeIsIgnored(t *testing.T) {
 	h := newHarness(t, 10)
 	sessionID := h.openSession("")
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1000}})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1000}})
 	require.EqualValues(t, 11, h.cycleLock("/l", sessionID))
 }
 
@@ -170,7 +171,7 @@ func TestExpiryWorkIsBoundedPerEntry(t *testing.T) {
 	h.events = nil
 
 	// A session that awaits removal is dead, and no extension or renewal revives it.
-	h.applyLogEntry(&wire.Entry{ExtendLeases: true})
+	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 	h.reopen()
 	require.Equal(t, []uint64{3000}, h.requireSuccess(newRequest(&wire.RenewSessions{SessionIds: []uint64{3000}})).GetRenew().EndedSessionIds)
 	require.True(t, h.Position().HasDueWork)

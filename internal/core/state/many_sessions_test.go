@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -61,11 +62,11 @@ func TestSessionsExpireInOrderOfDeadline(t *testing.T) {
 
 // newFleetEntries returns entries in which each of sessionCount sessions, of three principals, joins
 // a lock and renews twice.
-func newFleetEntries(sessionCount uint64) (entries []*wire.Entry) {
+func newFleetEntries(sessionCount uint64) (entries []*logwire.Entry) {
 	for id := uint64(1); id <= sessionCount; id++ {
 		acquire := newRequest(&wire.Acquire{Path: fmt.Sprint("/shards/", id*7919%(sessionCount/2)), SessionId: id, Wait: true})
 		acquire.Id = &wire.RequestId{SessionId: id, Number: 1}
-		entry := newLogEntry(&wire.Caller{Principal: fmt.Sprint("principal-", id%3), Operator: true},
+		entry := newLogEntry(&logwire.Caller{Principal: fmt.Sprint("principal-", id%3), Operator: true},
 			newRequest(&wire.CreateSession{Nonce: fmt.Appendf(nil, "%016d", id)}), acquire,
 			newRequest(&wire.RenewSessions{SessionIds: []uint64{id, id - min(id, 300)}}))
 		entry.ClockAdvanceNs = int64(time.Millisecond)
@@ -80,8 +81,8 @@ func TestLongApplyAndReopeningChangeNoResult(t *testing.T) {
 	const sessionCount = 1024
 	single, grouped := newHarness(t, 0), newHarness(t, 0)
 	fleet := newFleetEntries(sessionCount)
-	expiry := slices.Repeat([]*wire.Entry{{ClockAdvanceNs: int64(100 * time.Millisecond)}}, 200)
-	for _, entries := range [][]*wire.Entry{fleet, fleet, expiry} {
+	expiry := slices.Repeat([]*logwire.Entry{{ClockAdvanceNs: int64(100 * time.Millisecond)}}, 200)
+	for _, entries := range [][]*logwire.Entry{fleet, fleet, expiry} {
 		actual := grouped.applyLogEntries(entries...)
 		require.Len(t, actual.Checksums, len(entries))
 		for index, entry := range entries {

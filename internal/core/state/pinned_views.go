@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -49,7 +50,7 @@ type pinnedViews struct {
 }
 
 // acquireView returns the pinned view of request.Cursor, or else a view of the current state. The view must be released.
-func (p *pinnedViews) acquireView(store kv.Store, acl *aclTable, request *wire.ReadTree, caller *wire.Caller) (view *sharedView, isPinned bool, err error) {
+func (p *pinnedViews) acquireView(store kv.Store, acl *aclTable, request *wire.ReadTree, caller *logwire.Caller) (view *sharedView, isPinned bool, err error) {
 	p.mutex.Lock()
 	view = p.byRevision[request.Cursor.GetTargetRevision()]
 	if isPinned = view != nil && view.acl.isPermitted(caller, request.Path, wire.PermissionRead); isPinned {

@@ -3,6 +3,7 @@ package state
 import (
 	"hash/maphash"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ type prefetcher struct {
 
 // prefetchSessions loads the sessions of commands, and their last results, into the CPU's cache. It
 // returns for how many commands it has: at least one.
-func (m *Machine) prefetchSessions(commands []*wire.Command) (commandCount int) {
+func (m *Machine) prefetchSessions(commands []*logwire.Command) (commandCount int) {
 	p := &m.prefetcher
 	for ; commandCount < len(commands) && len(p.renewedIDs)+len(p.requesterIDs) < sessionsPerPrefetch; commandCount++ {
 		request := commands[commandCount].Request
@@ -38,7 +39,7 @@ func (m *Machine) prefetchSessions(commands []*wire.Command) (commandCount int) 
 }
 
 // prefetchLocks loads the locks that commands acquire, release or check, and their first claims, into the CPU's cache.
-func (m *Machine) prefetchLocks(commands []*wire.Command) {
+func (m *Machine) prefetchLocks(commands []*logwire.Command) {
 	p := &m.prefetcher.records
 	p.hashes = p.hashes[:0]
 	for _, command := range commands {

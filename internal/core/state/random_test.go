@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -93,7 +94,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 		grouped.bounds = single.bounds
 		generator := logGenerator{t: t, model: newReferenceModel(floor), defersDueWork: true}
 		for range drawValue(t, "group count", 2, 10, 20) {
-			var entries []*wire.Entry
+			var entries []*logwire.Entry
 			var expected Output
 			for range rapid.IntRange(1, 10).Draw(t, "group size") {
 				entry := generator.drawEntry()
@@ -129,7 +130,7 @@ func requireNothingLeaks(t *rapid.T, h *harness) {
 		require.Less(t, h.Position().LeaseClock, 100*time.Hour)
 		h.advanceClock(time.Minute)
 	}
-	h.applyLogEntry(&wire.Entry{ExtendLeases: true})
+	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 	require.Equal(t, 1, h.countKeys(kindExtension))
 	for kind := byte('a'); kind <= 'z'; kind++ {
 		if !slices.Contains([]byte{kindHeader, kindDigest, kindWatchHistory, kindLockHistory, kindExtension}, kind) {

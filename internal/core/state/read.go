@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -12,12 +13,12 @@ import (
 // state at exactly its Revision, which is at least that of any earlier Position.
 //
 // Read also answers WaitLock, at once: with sequencer 0 while the session is queued.
-func (m *Machine) Read(r *wire.Request, caller *wire.Caller) *wire.Response {
+func (m *Machine) Read(r *wire.Request, caller *logwire.Caller) *wire.Response {
 	return m.read(r, caller, false)
 }
 
 // ReadFunc has the contract of Machine.Read.
-type ReadFunc func(*wire.Request, *wire.Caller) *wire.Response
+type ReadFunc func(*wire.Request, *logwire.Caller) *wire.Response
 
 // ReadBetweenEntries calls run while Apply is between two entries. Its argument accepts only requests of
 // wire.CostLookup, each of which would wait for an entry in Read. Without mayWait it never blocks, and
@@ -29,11 +30,11 @@ func (m *Machine) ReadBetweenEntries(mayWait bool, run func(ReadFunc)) bool {
 		return false
 	}
 	defer m.mutex.RUnlock()
-	run(func(r *wire.Request, caller *wire.Caller) *wire.Response { return m.read(r, caller, true) })
+	run(func(r *wire.Request, caller *logwire.Caller) *wire.Response { return m.read(r, caller, true) })
 	return true
 }
 
-func (m *Machine) read(r *wire.Request, caller *wire.Caller, holdsMutex bool) *wire.Response {
+func (m *Machine) read(r *wire.Request, caller *logwire.Caller, holdsMutex bool) *wire.Response {
 	for {
 		acl := m.acl.Load()
 		if denial := acl.authorize(r, caller); denial != nil {
@@ -63,7 +64,7 @@ func readsLoadedRecords(r *wire.Request) bool {
 	}
 }
 
-func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller, holdsMutex bool) (*wire.Response, error) {
+func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMutex bool) (*wire.Response, error) {
 	if damage := m.loadedDamage.Load(); damage != nil && readsLoadedRecords(r) {
 		return nil, *damage
 	}
@@ -101,7 +102,7 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller, holdsMutex 
 }
 
 // answerFromMemory requires m.mutex.
-func (m *Machine) answerFromMemory(r *wire.Request, caller *wire.Caller) *wire.Response {
+func (m *Machine) answerFromMemory(r *wire.Request, caller *logwire.Caller) *wire.Response {
 	response := &wire.Response{Revision: m.header.Revision}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer:

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 const maxWorkerPageBytes = 2 << 20
 
 // answerGroupRead is the part of answerFromMemory for shard groups. It and the functions that it calls require m.mutex.
-func (m *Machine) answerGroupRead(r *wire.Request, caller *wire.Caller, response *wire.Response) *wire.Error {
+func (m *Machine) answerGroupRead(r *wire.Request, caller *logwire.Caller, response *wire.Response) *wire.Error {
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_ListGroups:
 		response.Result = &wire.Response_Groups{Groups: m.listGroups(operation.ListGroups, caller)}
@@ -38,7 +39,7 @@ func (m *Machine) DescribeGroups() []*wire.GroupInfo {
 }
 
 // listGroups uses the next group's path as the page token.
-func (m *Machine) listGroups(request *wire.ListGroups, caller *wire.Caller) *wire.GroupList {
+func (m *Machine) listGroups(request *wire.ListGroups, caller *logwire.Caller) *wire.GroupList {
 	page, prefix := new(wire.GroupList), strings.TrimSuffix(request.Path, "/")+"/"
 	for _, g := range m.groups.sorted[m.groups.searchGroup(max(request.Path, request.PageToken)):] {
 		if g.path != request.Path && !strings.HasPrefix(g.path, prefix) || !m.IsPermitted(caller, g.path, wire.PermissionObserveLock) {

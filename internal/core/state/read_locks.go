@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ func (m *Machine) describeClaims(first, end reference) (claims []*wire.LockClaim
 }
 
 // getClaimSequencer requires m.mutex.
-func (m *Machine) getClaimSequencer(request *wire.WaitLock, caller *wire.Caller) (uint64, *wire.Error) {
+func (m *Machine) getClaimSequencer(request *wire.WaitLock, caller *logwire.Caller) (uint64, *wire.Error) {
 	sessionReference, _, err := m.findOwnedSession(request.SessionId, caller)
 	if err != nil {
 		return 0, err

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -10,7 +11,7 @@ import (
 func (m *Machine) DescribeQuotas() []*wire.Quota { return m.listQuotas(nil).GetQuotas().Quotas }
 
 // listQuotas shows a caller who is not an administrator its own quota, and those of the paths that it may use.
-func (m *Machine) listQuotas(caller *wire.Caller) *wire.Response {
+func (m *Machine) listQuotas(caller *logwire.Caller) *wire.Response {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	list := new(wire.QuotaList)

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // getSessionViewer returns nil, which owns every session, for an administrator, and otherwise caller.
-func (m *Machine) getSessionViewer(caller *wire.Caller) *wire.Caller {
+func (m *Machine) getSessionViewer(caller *logwire.Caller) *logwire.Caller {
 	if m.IsPermitted(caller, rootPath, wire.PermissionAdmin) {
 		return nil
 	}
@@ -29,7 +30,7 @@ func (m *Machine) describeSession(s *session) *wire.SessionInfo {
 
 // getSession reads the ephemeral files from the store, so they may be of an earlier revision. The removal of a
 // session that is alive in memory has thus not begun in the view.
-func (m *Machine) getSession(id uint64, caller *wire.Caller) (response *wire.Response, err error) {
+func (m *Machine) getSession(id uint64, caller *logwire.Caller) (response *wire.Response, err error) {
 	err = m.ReadStore(func(view kv.Reader) (err error) {
 		response = m.describeSessionWithLocks(id, m.getSessionViewer(caller))
 		if info := response.GetSession(); info != nil {
@@ -64,7 +65,7 @@ func readVerifiedEphemeralPaths(view kv.Reader, sessionID uint64) (paths []strin
 	return paths, err
 }
 
-func (m *Machine) describeSessionWithLocks(id uint64, viewer *wire.Caller) *wire.Response {
+func (m *Machine) describeSessionWithLocks(id uint64, viewer *logwire.Caller) *wire.Response {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	_, s, err := m.findOwnedSession(id, viewer)
@@ -88,7 +89,7 @@ func (m *Machine) describeSessionWithLocks(id uint64, viewer *wire.Caller) *wire
 // listSessions takes one page of IDs from the store, which has them in order, and describes those
 // that are alive and visible to caller. A page that is not the last can therefore be short or empty.
 // The page token is the next ID.
-func (m *Machine) listSessions(request *wire.ListSessions, caller *wire.Caller) (*wire.Response, error) {
+func (m *Machine) listSessions(request *wire.ListSessions, caller *logwire.Caller) (*wire.Response, error) {
 	firstID, err := strconv.ParseUint(cmp.Or(request.PageToken, "0"), 10, 64)
 	if isValid := err == nil; !isValid {
 		return newInvalidTokenResponse(request.PageToken), nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -63,7 +64,7 @@ type treeReader struct {
 	modifyRevisions map[string]uint64
 }
 
-func (m *Machine) readTree(request *wire.ReadTree, caller *wire.Caller) (_ *wire.Response, err error) {
+func (m *Machine) readTree(request *wire.ReadTree, caller *logwire.Caller) (_ *wire.Response, err error) {
 	view, isContinued, err := m.pinnedViews.acquireView(m.store, m.acl.Load(), request, caller)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -81,7 +82,7 @@ func TestCompleteCopyEqualsTheSubtreeAtItsRevision(t *testing.T) {
 			case action == 17:
 				h.reopen() // Another replica has neither the index nor the pinned view.
 			case action == 15:
-				h.applyLogEntry(&wire.Entry{ColdStartFloor: 1})
+				h.applyLogEntry(&logwire.Entry{ColdStartFloor: 1})
 			case action%2 == 0:
 				changeRandomFiles(t, h, c.path, files, byte(step))
 			default:
@@ -160,14 +161,14 @@ func TestCopyFromLostEntriesIsReplaced(t *testing.T) {
 	original, survivor, c := newHarness(t, 1000), newHarness(t, 1000), treeCopy{path: "/a"}
 	original.requireSuccess(newPutRequest("/a/lost", nil))
 	c.applyUpdate(original)
-	survivor.applyLogEntry(&wire.Entry{ColdStartFloor: 5000})
+	survivor.applyLogEntry(&logwire.Entry{ColdStartFloor: 5000})
 	survivor.requireSuccess(newPutRequest("/a/new", nil))
 	c.applyUpdate(survivor)
 	require.Equal(t, map[string]uint64{"/a/new": xxhash.Sum64(nil)}, c.files)
 }
 
 func TestReadsOfSeveralFilesNeedPermissionOnEveryPath(t *testing.T) {
-	h, caller := newHarness(t, 1000), &wire.Caller{Principal: "worker"}
+	h, caller := newHarness(t, 1000), &logwire.Caller{Principal: "worker"}
 	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "worker", Permissions: wire.PermissionRead}}))
 	require.Nil(t, h.Read(newRequest(&wire.GetFiles{Paths: []string{"/a", "/a/b"}}), caller).Error)
 	require.Nil(t, h.Read(newRequest(&wire.ReadTree{Path: "/a"}), caller).Error)
@@ -191,8 +192,8 @@ func TestPinnedViewServesOnlyCallersThatHadPermissionAtItsRevision(t *testing.T)
 
 	request := newRequest(&wire.ReadTree{Path: "/b", Cursor: &wire.TreeCursor{Revision: revision, TargetRevision: revision, NextPath: "/b/"}})
 	require.Nil(t, wire.ValidateRequest(request))
-	response := h.Read(request, &wire.Caller{Principal: "later"})
+	response := h.Read(request, &logwire.Caller{Principal: "later"})
 	require.Nil(t, response.Error)
 	require.Empty(t, response.GetTree().Files)
-	require.Len(t, h.Read(request, &wire.Caller{Principal: "earlier"}).GetTree().Files, 1)
+	require.Len(t, h.Read(request, &logwire.Caller{Principal: "earlier"}).GetTree().Files, 1)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -78,7 +79,7 @@ func (r *referenceModel) isAlive(id uint64) bool {
 	return r.sessions[id] != nil && r.clock < r.sessions[id].deadline
 }
 
-func (r *referenceModel) applyLogEntry(entry *wire.Entry) (responses []*wire.Response) {
+func (r *referenceModel) applyLogEntry(entry *logwire.Entry) (responses []*wire.Response) {
 	for id, s := range r.sessions {
 		if entry.ExtendLeases && r.isAlive(id) && !s.isRevoked {
 			gain := min(r.clock+s.lease-s.deadline, s.lease-s.extension)

@@ -1,6 +1,9 @@
 package state
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // From format 5 on, the result of a keyed request is kept for the whole retention or not at all. An answer without a
 // stored result is OVERLOADED, which is not final. An account counts the results of one user in one queue, so that
@@ -30,7 +33,7 @@ const (
 )
 
 // selectResultAccount returns the principal or, without one, the path of the outermost quota that covers request.
-func (m *Machine) selectResultAccount(request *wire.Request, caller *wire.Caller) string {
+func (m *Machine) selectResultAccount(request *wire.Request, caller *logwire.Caller) string {
 	if caller.GetPrincipal() != "" || len(m.quotas.byPath) == 0 {
 		return caller.GetPrincipal()
 	}

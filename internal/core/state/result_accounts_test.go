@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -17,7 +18,7 @@ func setRequestKey(request *wire.Request, key any) *wire.Request {
 	return request
 }
 
-func (h *harness) submitUnderPressure(pressure wire.DiskPressure, caller *wire.Caller, request *wire.Request) *wire.Response {
+func (h *harness) submitUnderPressure(pressure logwire.DiskPressure, caller *logwire.Caller, request *wire.Request) *wire.Response {
 	entry := newLogEntry(caller, request)
 	entry.DiskPressure = pressure
 	return h.applyLogEntry(entry)[0]
@@ -31,7 +32,7 @@ func (h *harness) expireResultsAfter(duration time.Duration) {
 func TestKeyedRejectionLastsForTheWholeRetention(t *testing.T) {
 	h := newHarness(t, 0)
 	request := setRequestKey(newPutRequest("/file", nil), "key")
-	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, nil, request).GetError().GetCode())
+	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, nil, request).GetError().GetCode())
 	h.expireResultsAfter(24 * time.Hour)
 	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitRequest(request).GetError().GetCode())
 	h.expireResultsAfter(1)
@@ -43,13 +44,13 @@ func TestKeyedRejectionLastsForTheWholeRetention(t *testing.T) {
 func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 	const requestCount = 6000
 	for name, test := range map[string]struct {
-		pressure      wire.DiskPressure
+		pressure      logwire.DiskPressure
 		createRequest func(number uint64) *wire.Request
 	}{
-		"keyed writes": {wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, func(number uint64) *wire.Request {
+		"keyed writes": {logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, func(number uint64) *wire.Request {
 			return setRequestKey(newPutRequest("/file", nil), number)
 		}},
-		"writes without a key": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
+		"writes without a key": {logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
 			request := newPutRequest("/file", nil)
 			request.Id = &wire.RequestId{GatewayNonce: testGatewayNonce, Number: number, ExpiresAtNs: int64(time.Minute)}
 			return request
@@ -77,7 +78,7 @@ func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 func TestFullDisksRefuseNoSessionCloseOrCancellation(t *testing.T) {
 	h := newHarness(t, 0)
 	requireSuccess := func(request *wire.Request) *wire.Response {
-		response := h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, request)
+		response := h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, request)
 		require.Nil(t, response.Error)
 		return response
 	}
@@ -94,17 +95,17 @@ func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
 	for number := range 32_000 {
 		requests = append(requests, setRequestKey(newPutRequest("/file", nil), fmt.Sprint(strings.Repeat("k", 240), number)))
 	}
-	responses, last := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "first"}, requests...)), len(requests)-1
+	responses, last := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "first"}, requests...)), len(requests)-1
 	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
 	require.Equal(t, wire.Code_OVERLOADED, responses[last].GetError().GetCode())
 	knownissue.ExpectFailure(t, "comparer-1", h.countKeys(kindResultQueue) >= len(requests))
-	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
+	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &logwire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
 	h.expireResultsAfter(25 * time.Hour)
-	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
+	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &logwire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
 }
 
 func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
-	for name, callers := range map[string][2]*wire.Caller{"without TLS": {}, "principals": {{Principal: "first"}, {Principal: "second"}}} {
+	for name, callers := range map[string][2]*logwire.Caller{"without TLS": {}, "principals": {{Principal: "first"}, {Principal: "second"}}} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 0)
 			h.requireSuccess(
@@ -145,7 +146,7 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 		h.cycleLock(fmt.Sprint("/locks/", number), sessionID)
 	}
 	revision := h.Position().Revision
-	h.applyLogEntry(&wire.Entry{DiskPressure: wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true})
+	h.applyLogEntry(&logwire.Entry{DiskPressure: logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true})
 	require.Zero(t, h.countKeys(kindLockHistory)+h.countKeys(kindWatchHistory))
 	h.reopen()
 	h.cycleLock("/locks/99", sessionID)
@@ -159,7 +160,7 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 }
 
 func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
-	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+	for _, pressure := range []logwire.DiskPressure{logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
 		t.Run(pressure.String(), func(t *testing.T) {
 			h := newHarness(t, 0)
 			sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,20 +29,20 @@ const rejectionRetention = 10 * time.Minute
 // storedKeyCopyCount counts the copies of a request key on the disk: in the result, its reference and its queue element.
 const storedKeyCopyCount = 3
 
-func buildRetainedResultKey(buffer []byte, id *wire.RequestId, caller *wire.Caller) []byte {
+func buildRetainedResultKey(buffer []byte, id *wire.RequestId, caller *logwire.Caller) []byte {
 	if id.Key == "" {
 		return buildNumberKey(buffer, kindGatewayResult, id.GatewayNonce, id.Number)
 	}
 	return append(append(buildPathKey(buffer, kindCallerResult, caller.GetPrincipal()), 0), id.Key...)
 }
 
-func (m *Machine) findRetainedResult(id *wire.RequestId, caller *wire.Caller) ([]byte, bool) {
+func (m *Machine) findRetainedResult(id *wire.RequestId, caller *logwire.Caller) ([]byte, bool) {
 	m.key = buildRetainedResultKey(m.key, id, caller)
 	return m.writes.get(m.key)
 }
 
 // applyRetainedRequest completes m.reply, or returns an error that is not stored as the result.
-func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) applyRetainedRequest(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	id, fingerprint := request.Id, m.computeKeyedFingerprint(request)
 	if id.Key == "" && m.header.LeaseClock > time.Duration(id.ExpiresAtNs) {
 		return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the ID that the gateway assigned to the request has expired")
@@ -89,7 +90,7 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 }
 
 // admitUnchargedResult returns the account for the result in m.reply, or OVERLOADED unless mustStore is set.
-func (m *Machine) admitUnchargedResult(request *wire.Request, caller *wire.Caller, userAccount string, mustStore bool) (string, *wire.Error) {
+func (m *Machine) admitUnchargedResult(request *wire.Request, caller *logwire.Caller, userAccount string, mustStore bool) (string, *wire.Error) {
 	err := m.reply.response.Error
 	isNeverRefused := isExemptFromResultLimits(request) && (mustStore || !needsStorageQuota(request) && err.GetCode() != wire.Code_PERMISSION_DENIED)
 	switch {
@@ -104,7 +105,7 @@ func (m *Machine) admitUnchargedResult(request *wire.Request, caller *wire.Calle
 }
 
 // applyWithinAllowance is the end of applyRetainedRequest while growth is refused. err is the result of checkResultQuota.
-func (m *Machine) applyWithinAllowance(request *wire.Request, caller *wire.Caller, fingerprint uint64, err *wire.Error) *wire.Error {
+func (m *Machine) applyWithinAllowance(request *wire.Request, caller *logwire.Caller, fingerprint uint64, err *wire.Error) *wire.Error {
 	id, account, limitBytes := request.Id, allowanceAccount, uint64(refusalAllowanceBytes)
 	switch isRemoval := m.isRemoval(request); {
 	// The result of a gateway-assigned ID expires within a minute, and fits the space for deletions.
@@ -147,7 +148,7 @@ func (m *Machine) replayRetainedResult(request *wire.Request, value []byte, fing
 }
 
 // checkResultQuota refuses a keyed request whose result does not fit. shareErr is the result of checkResultShare.
-func (m *Machine) checkResultQuota(request *wire.Request, caller *wire.Caller, shareErr *wire.Error) *wire.Error {
+func (m *Machine) checkResultQuota(request *wire.Request, caller *logwire.Caller, shareErr *wire.Error) *wire.Error {
 	if !needsStorageQuota(request) {
 		return nil
 	}
@@ -161,7 +162,7 @@ func (m *Machine) checkResultQuota(request *wire.Request, caller *wire.Caller, s
 
 // freesMoreThanItsResult reports whether the keyed request is a transaction that would lower the stored bytes, if
 // its key and principal count keyCopyCount times.
-func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *wire.Caller, keyCopyCount int) bool {
+func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *logwire.Caller, keyCopyCount int) bool {
 	const maxEncodedFileInfoBytes = 64
 	if !m.hasFormat5() {
 		return false
@@ -178,15 +179,15 @@ func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *wire.Cal
 }
 
 // mayChargeRejection reports whether the result of a request without an effect may use the storage quota.
-func (m *Machine) mayChargeRejection(code wire.Code, caller *wire.Caller) bool {
-	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != wire.DiskPressure_DISK_PRESSURE_NONE
+func (m *Machine) mayChargeRejection(code wire.Code, caller *logwire.Caller) bool {
+	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != logwire.DiskPressure_DISK_PRESSURE_NONE
 	// The refusals of a client at its own quota must not fill that of the cell.
 	isOverQuota = isOverQuota || code == wire.Code_QUOTA_EXCEEDED && m.quotas.getCount() > 0
 	return !isOverQuota && code != wire.Code_PERMISSION_DENIED && m.pendingACL.hasAnyPermission(caller)
 }
 
 // retainCancellation stores result for an acquire with id that has not arrived.
-func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
+func (m *Machine) retainCancellation(id *wire.RequestId, caller *logwire.Caller, result storedResult) *wire.Error {
 	account := caller.GetPrincipal()
 	isCharged := m.mayChargeRejection(result.code, caller) && m.checkResultShare(account) == nil
 	if m.isRefusingGrowth() {
@@ -209,7 +210,7 @@ func needsStorageQuota(request *wire.Request) bool {
 		slices.ContainsFunc(request.GetTransaction().GetOperations(), isPut)
 }
 
-func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result storedResult, account string, isCharged bool) {
+func (m *Machine) retainResult(id *wire.RequestId, caller *logwire.Caller, result storedResult, account string, isCharged bool) {
 	m.key = buildRetainedResultKey(m.key, id, caller)
 	m.writeResult(m.key, m.value[:0], result, absentRecord)
 

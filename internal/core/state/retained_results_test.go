@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -15,7 +16,7 @@ func TestPrincipalWithoutRulesUsesNoStorageQuota(t *testing.T) {
 	h := newHarness(t, 0)
 	request := newRequest(&wire.CloseSession{SessionId: 12345})
 	request.Id = &wire.RequestId{Key: "key"}
-	responses := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "removed"}, request, request))
+	responses := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "removed"}, request, request))
 	require.Equal(t, wire.Code_SESSION_EXPIRED, responses[0].GetError().GetCode())
 	require.True(t, responses[1].Deduplicated)
 	require.Zero(t, h.Usage().StoredBytes)
@@ -27,7 +28,7 @@ func TestEachResultExpiresOnTimeAfterTheRetentionChanges(t *testing.T) {
 		retentions := []time.Duration{wire.MaxResultRetention, time.Hour, 2 * time.Hour, wire.MinResultRetention, 30 * time.Minute}
 		for index, retention := range retentions {
 			if index == len(retentions)-1 {
-				h.applyLogEntry(&wire.Entry{StateFormat: FormatVersion})
+				h.applyLogEntry(&logwire.Entry{StateFormat: FormatVersion})
 			}
 			h.retainResults(resultCount, retention)
 		}

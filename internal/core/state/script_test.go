@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -41,9 +42,9 @@ func TestScripts(t *testing.T) {
 
 func runScriptStep(t *testing.T, h *harness, step *datadriven.TestData) (lines []string) {
 	t.Helper()
-	var caller *wire.Caller
+	var caller *logwire.Caller
 	if step.HasArg("as") {
-		caller = &wire.Caller{Operator: step.HasArg("operator")}
+		caller = &logwire.Caller{Operator: step.HasArg("operator")}
 		step.ScanArgs(t, "as", &caller.Principal)
 	}
 	var requests []*wire.Request
@@ -67,11 +68,11 @@ func runScriptStep(t *testing.T, h *harness, step *datadriven.TestData) (lines [
 			responses = append(responses, h.Read(request, caller))
 		}
 	case "restore":
-		initialize := new(wire.Initialize)
+		initialize := new(logwire.Initialize)
 		step.ScanArgs(t, "floor", &initialize.Floor)
 		require.NoError(t, PrepareRestore(h.store))
 		h.reopen()
-		h.applyLogEntry(&wire.Entry{Initialize: initialize})
+		h.applyLogEntry(&logwire.Entry{Initialize: initialize})
 	case "position":
 		return []string{fmt.Sprintf("clock=%v needs_clock=%v", h.Position().LeaseClock, h.Position().NeedsClock)}
 	default:

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -20,12 +21,12 @@ func (s *session) acceptsSecret(secret secretDigest) bool {
 
 // isOwner is false for an operator too: closing another client's session would free its locks
 // while it still relies on them.
-func (t *sessionTable) isOwner(s *session, caller *wire.Caller) bool {
+func (t *sessionTable) isOwner(s *session, caller *logwire.Caller) bool {
 	return caller == nil || caller.Principal == string(t.text.get(s.principal))
 }
 
 // findOwnedSession returns the session with id if it is alive and caller may use it.
-func (m *Machine) findOwnedSession(id uint64, caller *wire.Caller) (reference, *session, *wire.Error) {
+func (m *Machine) findOwnedSession(id uint64, caller *logwire.Caller) (reference, *session, *wire.Error) {
 	found, s := m.sessions.find(id)
 	if s == nil || !m.isAlive(s) {
 		return none, nil, wire.NewError(wire.Code_SESSION_EXPIRED, "session %d has ended or never existed", id)
@@ -36,12 +37,12 @@ func (m *Machine) findOwnedSession(id uint64, caller *wire.Caller) (reference, *
 	return found, s, nil
 }
 
-func newNotOwnerError(id uint64, caller *wire.Caller) *wire.Error {
+func newNotOwnerError(id uint64, caller *logwire.Caller) *wire.Error {
 	return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q does not own session %d", caller.Principal, id)
 }
 
 // authenticateSession returns the session with id if it is alive and caller may act as it with secret.
-func (m *Machine) authenticateSession(id uint64, caller *wire.Caller, secret secretDigest) (reference, *session, *wire.Error) {
+func (m *Machine) authenticateSession(id uint64, caller *logwire.Caller, secret secretDigest) (reference, *session, *wire.Error) {
 	found, s, err := m.findOwnedSession(id, caller)
 	if err == nil && !s.acceptsSecret(secret) {
 		return none, nil, wire.NewError(wire.Code_PERMISSION_DENIED, "the request does not have the secret of session %d", id)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ func (s *session) getEndCause() wire.Event_Cause {
 	}
 }
 
-func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
+func (m *Machine) closeSession(id uint64, caller *logwire.Caller) *wire.Error {
 	found, s, err := m.authenticateSession(id, caller, m.secret)
 	if err != nil {
 		return err

@@ -9,11 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // requireBoundedEntry applies entry, and checks the number and the size of its events.
-func (h *harness) requireBoundedEntry(entry *wire.Entry) Output {
+func (h *harness) requireBoundedEntry(entry *logwire.Entry) Output {
 	output := h.applyLogEntries(entry)
 	require.Less(h.t, len(output.Events), 1600)
 	require.Less(h.t, (&wire.WatchBatch{Events: output.Events}).SizeVT(), 256<<10)
@@ -34,7 +35,7 @@ func TestLargeSessionEndsAtOnceAndIsRemovedInSteps(t *testing.T) {
 		results := h.requireBoundedEntry(closeEntry).Results
 		require.Equal(t, wire.Code_STALE_SEQUENCER, h.Read(newRequest(&wire.CheckSequencer{Path: lastPath, Sequencer: recordCount}), nil).Error.GetCode())
 		h.requireSuccess(newPutRequest(lastPath, nil), newRequest(&wire.Release{Path: "/awaited", SessionId: standbyID, Sequencer: held.Sequencer}))
-		for entry := closeEntry; h.Position().HasDueWork; entry = new(wire.Entry) {
+		for entry := closeEntry; h.Position().HasDueWork; entry = new(logwire.Entry) {
 			require.Empty(t, results)
 			results = h.requireBoundedEntry(entry).Results
 		}
@@ -61,10 +62,10 @@ func TestSmallerSessionsDoNotWaitForTheRemovalOfLargerOnes(t *testing.T) {
 	h.advanceClock(time.Second)
 	h.openLargeSession("/medium", 500, 0)
 	h.openLargeSession("/small", 3, 0)
-	h.requireBoundedEntry(&wire.Entry{ClockAdvanceNs: int64(wire.DefaultSessionLease - time.Second)})
+	h.requireBoundedEntry(&logwire.Entry{ClockAdvanceNs: int64(wire.DefaultSessionLease - time.Second)})
 	for range 5 {
 		h.reopen()
-		h.requireBoundedEntry(&wire.Entry{ClockAdvanceNs: int64(time.Second)})
+		h.requireBoundedEntry(&logwire.Entry{ClockAdvanceNs: int64(time.Second)})
 	}
 	require.EqualValues(t, 1, h.Usage().SessionCount)
 	require.EqualValues(t, 5000, h.Usage().LockClaimCount)
@@ -79,7 +80,7 @@ func TestManyClosesInOneEntryShareItsBudget(t *testing.T) {
 	revision := h.Position().Revision
 	results := h.requireBoundedEntry(newLogEntry(nil, closes...)).Results
 	for h.Position().HasDueWork {
-		results = append(results, h.requireBoundedEntry(new(wire.Entry)).Results...)
+		results = append(results, h.requireBoundedEntry(new(logwire.Entry)).Results...)
 	}
 	require.Len(t, results, len(closes))
 	require.EqualValues(t, len(closes), h.Position().Revision-revision, "a small session is removed at one revision")
@@ -96,7 +97,7 @@ func TestLongQueueIsGrantedInStepsAndInOrder(t *testing.T) {
 		newRequest(&wire.Acquire{Path: "/l", SessionId: holderID, Mode: wire.LockMode_SHARED})))
 	require.Equal(t, wire.Code_LOCK_HELD, output.Results[1].Response.Error.GetCode())
 	for h.reopen(); h.Position().HasDueWork; {
-		h.requireBoundedEntry(new(wire.Entry))
+		h.requireBoundedEntry(new(logwire.Entry))
 	}
 	require.Len(t, h.events, 1+waiterCount)
 	for _, event := range h.events {
@@ -135,7 +136,7 @@ func TestRestoreCompletesARemoval(t *testing.T) {
 	h.advanceClock(wire.DefaultSessionLease)
 	require.NoError(t, PrepareRestore(h.store))
 	h.reopen()
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1 << 20}})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1 << 20}})
 	require.False(t, h.Position().HasDueWork)
 	require.Zero(t, h.Usage().FileCount+h.Usage().LockClaimCount+h.Usage().SessionCount)
 	h.reopen()
@@ -147,7 +148,7 @@ func TestLongReplayLeavesItsEventsInTheHistory(t *testing.T) {
 	h.openLargeSession("/large", recordCount, 0)
 	cursor := h.Position().Revision
 	h.bounds.maxOutputEventBytes = recordCount * decodedEventBytes
-	output := h.applyLogEntries(slices.Repeat([]*wire.Entry{{ClockAdvanceNs: int64(wire.DefaultSessionLease)}}, 10)...)
+	output := h.applyLogEntries(slices.Repeat([]*logwire.Entry{{ClockAdvanceNs: int64(wire.DefaultSessionLease)}}, 10)...)
 	require.True(t, output.OmitsEvents)
 	require.Empty(t, output.Events)
 	events, _, err := h.ReadEvents(cursor, 2*recordCount)
@@ -176,7 +177,7 @@ func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
 	output := h.applyLogEntries(entry)
 	require.Len(t, output.Results, 1)
 	require.Len(t, output.Events, 2, "the file and the lock of the small session")
-	output = h.applyLogEntries(new(wire.Entry))
+	output = h.applyLogEntries(new(logwire.Entry))
 	require.Len(t, output.Events, 400)
 	require.True(t, output.Results[0].Response.RemovalDeferred)
 }

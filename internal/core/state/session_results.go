@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ type sessionResult struct {
 func (m *Machine) getResultLinks(r reference) *links { return &m.results.get(r).links }
 
 // applySessionRequest completes m.reply, or returns an error that is not stored as the result.
-func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
+func (m *Machine) applySessionRequest(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	id := request.Id
 	_, owner, err := m.authenticateSession(id.SessionId, caller, m.secret)
 	if err != nil {
@@ -64,7 +65,7 @@ func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller
 }
 
 // executeWithoutGrowth returns OVERLOADED unless request has a result slot or removes something.
-func (m *Machine) executeWithoutGrowth(request *wire.Request, caller *wire.Caller, hasResultSlot bool) *wire.Error {
+func (m *Machine) executeWithoutGrowth(request *wire.Request, caller *logwire.Caller, hasResultSlot bool) *wire.Error {
 	if hasResultSlot {
 		return m.execute(request, caller)
 	}
@@ -77,7 +78,7 @@ func (m *Machine) executeWithoutGrowth(request *wire.Request, caller *wire.Calle
 	return newResultSpaceError()
 }
 
-func (m *Machine) storeSessionResultIfAbsent(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
+func (m *Machine) storeSessionResultIfAbsent(id *wire.RequestId, caller *logwire.Caller, result storedResult) *wire.Error {
 	_, owner, err := m.authenticateSession(id.SessionId, caller, m.secret)
 	if err.GetCode() == wire.Code_SESSION_EXPIRED {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -154,7 +155,7 @@ func (t *sessionTable) remove(r reference) {
 	t.release(r)
 }
 
-func (m *Machine) computeNonceDigest(nonce []byte, caller *wire.Caller) nonceDigest {
+func (m *Machine) computeNonceDigest(nonce []byte, caller *logwire.Caller) nonceDigest {
 	if len(nonce) == 0 {
 		return nonceDigest{}
 	}
@@ -163,7 +164,7 @@ func (m *Machine) computeNonceDigest(nonce []byte, caller *wire.Caller) nonceDig
 	return nonceDigest(digest[:])
 }
 
-func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller) *wire.Error {
+func (m *Machine) createSession(request *wire.CreateSession, caller *logwire.Caller) *wire.Error {
 	if length := len(caller.GetPrincipal()); length > wire.MaxNameBytes {
 		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the principal has %d bytes; the limit is %d", length, wire.MaxNameBytes)
 	}

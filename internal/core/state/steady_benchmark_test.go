@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -88,7 +89,7 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 	preloaded := cmp.Or(*preloadPath, path)
 	if _, err := os.Stat(preloaded); err != nil {
 		r := openSteadyReplica(b, preloaded)
-		r.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1 << 50}})
+		r.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1 << 50}})
 		r.createFiles(load, load.fileCount, formatDatasetPath)
 		require.NoError(b, r.directory.Close())
 	}
@@ -164,7 +165,7 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	rounds.rewind()
 	loadStart := time.Now()
 	for roundIndex := range rounds.roundCount {
-		entry, reads := rounds.readMessage(b), new(wire.CommandBatch)
+		entry, reads := rounds.readMessage(b), new(logwire.CommandBatch)
 		decodeErr := reads.UnmarshalVTUnsafe(rounds.readMessage(b))
 		time.Sleep(time.Duration(roundIndex)**roundInterval - time.Since(loadStart))
 		applyStart := time.Now()

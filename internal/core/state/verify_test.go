@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 func newFormat2Harness(t require.TestingT) *harness {
 	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, StateFormat: oldestFormatVersion}})
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: oldestFormatVersion}})
 	return h
 }
 
@@ -29,7 +30,7 @@ func createEveryKind(h *harness) {
 	setRule := newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "p", Permissions: wire.PermissionRead}})
 	setRule.Id = &wire.RequestId{GatewayNonce: 1, Number: 1, ExpiresAtNs: 1}
 	h.requireSuccess(put, acquire, setRule)
-	h.applyLogEntry(&wire.Entry{ExtendLeases: true})
+	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 }
 
 // visitDamagedStores calls visit with a copy of store for each flipped bit, loss and extra copy of each record of kinds.
@@ -173,7 +174,7 @@ func TestUpgradeComparesTheRecordsOfFormat2(t *testing.T) {
 	createEveryKind(h)
 	upgrade := func(store kv.Store) (checksum uint64) {
 		if machine, err := Open(store); err == nil {
-			output, _ := machine.Apply([]Entry{{Index: 9, Body: &wire.Entry{StateFormat: FormatVersion}}}, 0)
+			output, _ := machine.Apply([]Entry{{Index: 9, Body: &logwire.Entry{StateFormat: FormatVersion}}}, 0)
 			checksum = output.Position.Checksum
 		}
 		return checksum

@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -39,12 +40,12 @@ func GetRole(certificate *x509.Certificate) Role {
 
 // GetCaller returns the client of a completed server handshake. It never returns nil, which would
 // permit everything: without a verified certificate the principal is empty.
-func GetCaller(state tls.ConnectionState) *wire.Caller {
+func GetCaller(state tls.ConnectionState) *logwire.Caller {
 	if len(state.VerifiedChains) == 0 {
-		return &wire.Caller{}
+		return &logwire.Caller{}
 	}
 	leaf := state.VerifiedChains[0][0]
-	return &wire.Caller{Principal: leaf.Subject.CommonName, Operator: GetRole(leaf) != RoleClient}
+	return &logwire.Caller{Principal: leaf.Subject.CommonName, Operator: GetRole(leaf) != RoleClient}
 }
 
 func validateName(name string) error {

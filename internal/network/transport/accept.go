@@ -14,7 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -98,7 +98,7 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 		return errors.Join(err, raw.Close())
 	}
 	// The address also confirms that the dial was not cancelled, whose close would be taken as a crash hint.
-	var dialer wire.PeerHello
+	var dialer peerwire.PeerHello
 	if err = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &dialer); err != nil {
 		return err
 	}

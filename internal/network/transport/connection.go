@@ -28,7 +28,7 @@ type connection struct {
 	socket   *poller.Socket
 	peer     endpoint
 	shutDown func()
-	// dialerID is the peer's wire.PeerHello.ProcessId, or 0 if this side has dialed.
+	// dialerID is the peer's peerwire.PeerHello.ProcessId, or 0 if this side has dialed.
 	dialerID uint64
 	// link is nil until the loop has received the connection.
 	link *link

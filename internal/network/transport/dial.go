@@ -13,7 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -103,7 +103,7 @@ func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (ne
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	socket := poller.NewSocket(raw, maxPeerFrameBytes)
-	err = m.requestAcceptance(socket, Preamble{Version: wire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name})
+	err = m.requestAcceptance(socket, Preamble{Version: peerwire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name})
 	if err == nil {
 		err = m.config.CheckSocket(raw) // The other end has an owner only after it was accepted.
 	} else if isClosedByPeer(err) {

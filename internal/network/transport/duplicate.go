@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/framing"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // identificationTimeout is the time after which a dialer gets a link although its address does not answer.
@@ -43,7 +43,7 @@ func (m *Mesh) requestProcessID(peer endpoint) uint64 {
 		return 0
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	var hello wire.PeerHello
+	var hello peerwire.PeerHello
 	_ = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &hello) // A failure leaves the ID 0.
 	return hello.ProcessId
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -82,7 +83,7 @@ type Mesh struct {
 	tasks    sync.WaitGroup
 	poller   *poller.Poller
 	warnings rate.Sometimes
-	hello    *wire.PeerHello
+	hello    *peerwire.PeerHello
 
 	connections map[*connection]struct{}
 	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
@@ -108,7 +109,7 @@ func NewMesh(config MeshConfig) *Mesh {
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
 		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
-		hello: &wire.PeerHello{PeerAddress: config.Address, ProcessId: rand.Uint64() | 1},
+		hello: &peerwire.PeerHello{PeerAddress: config.Address, ProcessId: rand.Uint64() | 1},
 	}
 	m.failedDials.Wake = m.Wake
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -6,11 +6,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/network/framing"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // ChooseLane returns the lane in which message travels.
-func ChooseLane(message *wire.PeerMessage) Lane {
+func ChooseLane(message *peerwire.PeerMessage) Lane {
 	switch isAppend := message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgApp; {
 	case isAppend && message.Raft.Commit > message.Raft.Index:
 		return LaneCatchUp

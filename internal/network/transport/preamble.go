@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Channel is the purpose of a peer connection.
 type Channel uint8
 
-// ChannelMessages serves Mesh.Send, and ChannelStream serves Mesh.DialStream. On ChannelIdentification the acceptor sends its wire.PeerHello.
+// ChannelMessages serves Mesh.Send, and ChannelStream serves Mesh.DialStream. On ChannelIdentification the acceptor sends its peerwire.PeerHello.
 const (
 	ChannelMessages Channel = iota
 	ChannelStream
@@ -61,8 +62,8 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	switch {
 	case string(magic) != preambleMagic:
 		return Preamble{}, errors.New("the connection does not use the lockcell peer protocol")
-	case preamble.Version != wire.PeerProtocolVersion:
-		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d: %s", preamble.Version, wire.PeerProtocolVersion, upgradeStep)
+	case preamble.Version != peerwire.PeerProtocolVersion:
+		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d: %s", preamble.Version, peerwire.PeerProtocolVersion, upgradeStep)
 	case min(fromBytes, toBytes) == 0 || max(fromBytes, toBytes) > wire.MaxNameBytes:
 		return Preamble{}, fmt.Errorf("peer names of %d and %d bytes, expected 1 to %d", fromBytes, toBytes, wire.MaxNameBytes)
 	}

@@ -1,14 +1,11 @@
-// Package wire holds the messages generated from api/*.proto, their limits and their validation.
+// Package wire holds the client protocol: the messages generated from api/client.proto, their limits and their
+// validation. It imports nothing of this module. Packages logwire and peerwire hold the messages of members.
 package wire
 
 import "time"
 
-const (
-	// ProtocolVersion is the version of the client protocol, which grows only by additions.
-	ProtocolVersion = 1
-	// PeerProtocolVersion must be equal on all replicas of a cell.
-	PeerProtocolVersion = 2
-)
+// ProtocolVersion is the version of the client protocol, which grows only by additions.
+const ProtocolVersion = 1
 
 // Limits of one request.
 const (

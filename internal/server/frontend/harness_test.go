@@ -22,6 +22,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -60,7 +61,7 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	g.service, g.address = NewService(config), listener.Addr().String()
 	core := gateway.New(config.Limits, g.submit, g.service)
 	core.SetMachine(machine)
-	core.Publish(new(g.applyEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1000}})), true)
+	core.Publish(new(g.applyEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1000}})), true)
 	core.SetStatus(&wire.GatewayStatus{Serving: true})
 	g.service.Flush(core)
 	ctx, stop := context.WithCancel(context.Background())
@@ -135,19 +136,19 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	require.Eventually(t, condition, testTimeout, time.Millisecond, description)
 }
 
-func (g *testGateway) applyEntry(entry *wire.Entry) state.Output {
+func (g *testGateway) applyEntry(entry *logwire.Entry) state.Output {
 	output, err := g.Apply([]state.Entry{{Index: g.Position().Index + 1, Term: 1, Body: entry}}, 1)
 	require.NoError(g.t, err)
 	return output
 }
 
 // applyRequest does not publish the events.
-func (g *testGateway) applyRequest(request *wire.Request, caller *wire.Caller) state.Output {
-	commands := []*wire.Command{{Token: 1, Caller: caller, Request: request}}
-	return g.applyEntry(&wire.Entry{Batches: []*wire.CommandBatch{{GatewayNonce: 1, Commands: commands}}})
+func (g *testGateway) applyRequest(request *wire.Request, caller *logwire.Caller) state.Output {
+	commands := []*logwire.Command{{Token: 1, Caller: caller, Request: request}}
+	return g.applyEntry(&logwire.Entry{Batches: []*logwire.CommandBatch{{GatewayNonce: 1, Commands: commands}}})
 }
 
-func (g *testGateway) executeLocked(request *wire.Request, caller *wire.Caller) *wire.Response {
+func (g *testGateway) executeLocked(request *wire.Request, caller *logwire.Caller) *wire.Response {
 	switch request.Class() {
 	case wire.ClassMutation:
 		output := g.applyRequest(request, caller)

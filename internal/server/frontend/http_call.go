@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -30,7 +31,7 @@ type httpCall struct {
 
 // startHTTPCall charges the requests of one principal and host together. The workers of a fleet commonly share a
 // principal, so that alone is too coarse.
-func (s *Service) startHTTPCall(origin *httpOrigin, request *wire.Request, caller *wire.Caller) *httpCall {
+func (s *Service) startHTTPCall(origin *httpOrigin, request *wire.Request, caller *logwire.Caller) *httpCall {
 	c := &httpCall{origin: origin, class: request.Class(), isServedByLoop: origin.isOnLoop()}
 	c.replies.Ready = make(chan struct{}, 1)
 	c.client = gateway.Client{
@@ -117,14 +118,14 @@ func (s *Service) startSending(c *httpCall) {
 // Execute runs a request that has one response, WaitLock included, and owns it. A nil caller has every permission.
 // If ctx ends first, the response is OUTCOME_UNKNOWN for a request that may have an effect and UNAVAILABLE for any
 // other. A large response keeps its memory until the HTTP handler returns, which ends ctx.
-func (s *Service) Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response {
+func (s *Service) Execute(ctx context.Context, request *wire.Request, caller *logwire.Caller) *wire.Response {
 	var responses [1]*wire.Response
 	s.ExecuteAll(ctx, []*wire.Request{request}, caller, responses[:])
 	return responses[0]
 }
 
 // ExecuteAll is Execute for a few requests of one wire.Lane, which run concurrently. It fills responses, in their order.
-func (s *Service) ExecuteAll(ctx context.Context, requests []*wire.Request, caller *wire.Caller, responses []*wire.Response) {
+func (s *Service) ExecuteAll(ctx context.Context, requests []*wire.Request, caller *logwire.Caller, responses []*wire.Response) {
 	origin := getHTTPOrigin(ctx)
 	refuseAll := func(code wire.Code, reason string) {
 		for index := range responses {
@@ -183,7 +184,7 @@ func (s *Service) waitForResponse(ctx context.Context, c *httpCall) *wire.Respon
 // heartbeatInterval. If the Service ends the watch, the last response holds the reason and Stream returns the result
 // of sending it. Otherwise it returns the error of send or ctx.
 func (s *Service) Stream(
-	ctx context.Context, request *wire.Request, caller *wire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error,
+	ctx context.Context, request *wire.Request, caller *logwire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error,
 ) error {
 	if request.GetWatch() == nil {
 		return send(wire.NewErrorResponse(wire.Code_INVALID_ARGUMENT, "only a watch can be streamed"))

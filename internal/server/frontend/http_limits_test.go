@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -21,7 +22,7 @@ func TestHealthChecksReleasesAndOtherPrincipalsBypassTheRequestLimit(t *testing.
 		"/first": newGet("/a"), "/second": newGet("/a"), "/readyz": newGet("/a"), "/release": newCloseSession(g.createSession()),
 		"/other": newGet("/a"),
 	}
-	callerByPath := map[string]*wire.Caller{"/other": {Principal: "other", Operator: true}}
+	callerByPath := map[string]*logwire.Caller{"/other": {Principal: "other", Operator: true}}
 	address := g.serveHTTP(func(_ http.ResponseWriter, request *http.Request) {
 		g.service.Execute(request.Context(), requestByPath[request.URL.Path], callerByPath[request.URL.Path])
 	}, nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/traffic"
@@ -14,7 +15,7 @@ import (
 // readClock is monotonic and positive.
 func (s *Service) readClock() time.Duration { return time.Since(s.startedAt) + 1 }
 
-func checkRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
+func checkRequest(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	if caller != nil && caller.Principal == "" {
 		return wire.NewError(wire.Code_UNAUTHENTICATED, "the request requires a client certificate")
 	}

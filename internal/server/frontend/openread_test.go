@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -166,7 +167,7 @@ func TestStreamEndsWhenThePermissionIsRemoved(t *testing.T) {
 	g.mutate(newSetACL("/a", "alice", wire.PermissionRead))
 	streamUntilError := func(path string, afterStart func()) (responseCount int) {
 		var last *wire.Response
-		require.NoError(t, g.service.Stream(t.Context(), newWatch(path, 0), &wire.Caller{Principal: "alice"}, time.Hour, func(response *wire.Response) error {
+		require.NoError(t, g.service.Stream(t.Context(), newWatch(path, 0), &logwire.Caller{Principal: "alice"}, time.Hour, func(response *wire.Response) error {
 			if responseCount++; responseCount == 1 {
 				afterStart()
 			}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
 )
@@ -20,12 +21,12 @@ import (
 // Service executes requests. *frontend.Service implements it.
 type Service interface {
 	// Execute returns the response to request, or an error response when ctx ends.
-	Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response
+	Execute(ctx context.Context, request *wire.Request, caller *logwire.Caller) *wire.Response
 	// ExecuteAll runs requests concurrently, and fills responses in their order.
-	ExecuteAll(ctx context.Context, requests []*wire.Request, caller *wire.Caller, responses []*wire.Response)
+	ExecuteAll(ctx context.Context, requests []*wire.Request, caller *logwire.Caller, responses []*wire.Response)
 	// Stream passes each response of a watch to send, and nil after each heartbeatInterval, until ctx ends, send fails
 	// or the watch fails.
-	Stream(ctx context.Context, request *wire.Request, caller *wire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error) error
+	Stream(ctx context.Context, request *wire.Request, caller *logwire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error) error
 	// LeaveLoop moves the calling handler, whose request has ctx, from a socket loop to a goroutine of its own.
 	LeaveLoop(ctx context.Context)
 }
@@ -72,7 +73,7 @@ type call struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	// caller is nil without TLS.
-	caller *wire.Caller
+	caller *logwire.Caller
 	// resource is the part of the URL path that matched the "*" of the route.
 	resource   string
 	parameters parameters

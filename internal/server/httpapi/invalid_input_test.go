@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -116,11 +117,11 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 // serviceFunc is a Service without watches.
 type serviceFunc func(context.Context, *wire.Request) *wire.Response
 
-func (f serviceFunc) Execute(ctx context.Context, request *wire.Request, _ *wire.Caller) *wire.Response {
+func (f serviceFunc) Execute(ctx context.Context, request *wire.Request, _ *logwire.Caller) *wire.Response {
 	return f(ctx, request)
 }
 
-func (f serviceFunc) ExecuteAll(ctx context.Context, requests []*wire.Request, _ *wire.Caller, responses []*wire.Response) {
+func (f serviceFunc) ExecuteAll(ctx context.Context, requests []*wire.Request, _ *logwire.Caller, responses []*wire.Response) {
 	for index, request := range requests {
 		responses[index] = f(ctx, request)
 	}
@@ -128,7 +129,7 @@ func (f serviceFunc) ExecuteAll(ctx context.Context, requests []*wire.Request, _
 
 func (serviceFunc) LeaveLoop(context.Context) {}
 
-func (serviceFunc) Stream(context.Context, *wire.Request, *wire.Caller, time.Duration, func(*wire.Response) error) error {
+func (serviceFunc) Stream(context.Context, *wire.Request, *logwire.Caller, time.Duration, func(*wire.Response) error) error {
 	panic("unexpected watch")
 }
 

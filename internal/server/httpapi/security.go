@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -62,7 +63,7 @@ func canBeRebound(host string) bool {
 }
 
 // authenticate returns the caller named by the client certificate, or nil for a permitted user without TLS.
-func authenticate(request *http.Request) (*wire.Caller, *wire.Error) {
+func authenticate(request *http.Request) (*logwire.Caller, *wire.Error) {
 	if request.TLS == nil {
 		return nil, checkLocalUser(request)
 	}

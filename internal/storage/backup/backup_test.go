@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -33,16 +35,16 @@ func createBackup(t testing.TB, fileCount int) []byte {
 	store := kv.NewMemoryStore()
 	machine, err := state.Open(store)
 	require.NoError(t, err)
-	batch := new(wire.CommandBatch)
+	batch := new(logwire.CommandBatch)
 	for number := range fileCount {
 		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: formatPath(number), Content: generateValue(number)}}}
-		batch.Commands = append(batch.Commands, &wire.Command{Request: &wire.Request{Operation: &wire.Request_Transaction{Transaction: put}}})
+		batch.Commands = append(batch.Commands, &logwire.Command{Request: &wire.Request{Operation: &wire.Request_Transaction{Transaction: put}}})
 	}
-	body := &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}, Batches: []*wire.CommandBatch{batch}}
+	body := &logwire.Entry{Initialize: &logwire.Initialize{Floor: 1000}, Batches: []*logwire.CommandBatch{batch}}
 	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: body}}, 0)
 	require.NoError(t, err)
 	var file bytes.Buffer
-	require.NoError(t, Write(t.Context(), &file, store, &wire.Genesis{CellId: 1}))
+	require.NoError(t, Write(t.Context(), &file, store, &peerwire.Genesis{CellId: 1}))
 	return file.Bytes()
 }
 

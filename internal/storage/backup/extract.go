@@ -10,7 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -37,7 +37,7 @@ func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPat
 		return err
 	}
 	defer destination.Close()
-	var identity wire.Identity
+	var identity peerwire.Identity
 	if err := identity.UnmarshalVT(destination.Identity()); err != nil {
 		return fmt.Errorf("decode the identity: %w", err)
 	}

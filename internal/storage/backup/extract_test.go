@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -24,7 +26,7 @@ func openInitializedDirectory(t *testing.T, path string) *datadir.Directory {
 	require.NoError(t, err)
 	machine, err := state.Open(directory.Store())
 	require.NoError(t, err)
-	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}}}, 0)
+	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: &logwire.Entry{Initialize: &logwire.Initialize{Floor: 1000}}}}, 0)
 	require.NoError(t, err)
 	return directory
 }
@@ -32,7 +34,7 @@ func openInitializedDirectory(t *testing.T, path string) *datadir.Directory {
 func TestExtractOfADisputedStateNeedsAConfirmation(t *testing.T) {
 	path := t.TempDir()
 	directory := openInitializedDirectory(t, path)
-	require.NoError(t, directory.SaveIdentity(wire.AppendMessage(nil, &wire.Identity{Disputes: []*wire.Dispute{{Peer: "r2", LastIndex: 7}}})))
+	require.NoError(t, directory.SaveIdentity(wire.AppendMessage(nil, &peerwire.Identity{Disputes: []*peerwire.Dispute{{Peer: "r2", LastIndex: 7}}})))
 	require.NoError(t, directory.Close())
 	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, t.Errorf), ErrDisputed)
 	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), true, t.Errorf))

@@ -11,13 +11,14 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // Write streams a backup of view, which must not change during the call, to w. If the records are
 // damaged it returns kv.ErrCorrupt, and the output has no end. genesis is that of the cell.
-func Write(ctx context.Context, w io.Writer, view kv.Reader, genesis *wire.Genesis) error {
+func Write(ctx context.Context, w io.Writer, view kv.Reader, genesis *peerwire.Genesis) error {
 	position, err := state.ReadPosition(view)
 	if err != nil {
 		return err

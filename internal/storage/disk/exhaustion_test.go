@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
@@ -14,11 +14,11 @@ func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
 	for _, totalBytes := range []uint64{128 << 20, 256 << 20, 1 << 30, 4 << 30, 1 << 40} {
 		for _, compactionBytes := range []uint64{0, 30 << 20} {
 			space := disk.Space{TotalBytes: totalBytes, FreeBytes: compactionBytes, CompactionBytes: compactionBytes}
-			for space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_NONE) == wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH {
+			for space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE) == logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH {
 				space.FreeBytes += stepBytes
 			}
 			space.FreeBytes -= allowanceBytes
-			require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_NONE))
+			require.Equal(t, logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE))
 			for !space.MustWaitForFlush() {
 				space.UnflushedBytes += stepBytes
 			}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
 // The reserve is the free space that writes leave for deletions, beyond what flushes and compactions need. All other
@@ -119,21 +119,21 @@ func (s Space) RecommendedFreeBytes(stateBytes uint64) uint64 {
 
 // ComputePressure returns the requests for which the disk lacks space. previous is the last result, from which the
 // thresholds move away so that the result does not change with each log segment.
-func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
-	isBelow := func(freeBytes, thresholdBytes uint64, pressure wire.DiskPressure) bool {
+func (s Space) ComputePressure(previous logwire.DiskPressure) logwire.DiskPressure {
+	isBelow := func(freeBytes, thresholdBytes uint64, pressure logwire.DiskPressure) bool {
 		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
 	exhaustedBytes := min(max(s.ReserveBytes()/8, minWorkingBytes)+allowanceBytes, s.ReserveBytes()/2)
 	switch {
 	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions, the log and the allowances have their space.
 	case s.FreeBytes < s.CompactionBytes+exhaustedBytes:
-		return wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
+		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
-	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), max(s.ReserveBytes()/4, exhaustedBytes), wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
-		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
-	case isBelow(s.getSpareBytes(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
-		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
+	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), max(s.ReserveBytes()/4, exhaustedBytes), logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	case isBelow(s.getSpareBytes(), s.ReserveBytes(), logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
+		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
 	default:
-		return wire.DiskPressure_DISK_PRESSURE_NONE
+		return logwire.DiskPressure_DISK_PRESSURE_NONE
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/network/transport"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // SkipUnlessRoot skips a test that calls RunAsOtherUser.
@@ -51,7 +51,7 @@ func IsPeerOfOtherUserAccepted(t *testing.T, address string) bool {
 	t.Helper()
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
-	preamble := transport.Preamble{Version: wire.PeerProtocolVersion, From: "r2", To: "r1"}
+	preamble := transport.Preamble{Version: peerwire.PeerProtocolVersion, From: "r2", To: "r1"}
 	peerReply, _ := RunAsOtherUser(t, preamble.Encode(), FindProgram(t, "bash"), "-c",
 		`exec 4<>/dev/tcp/$0/$1 2>/dev/null; cat >&4; head -c 1 <&4 | wc -c`, host, port)
 	return strings.HasSuffix(peerReply, "1\n")

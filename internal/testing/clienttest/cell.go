@@ -18,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -170,7 +171,7 @@ func (c *Cell) initialize() {
 		floor = floorPerCell
 	}
 	c.mutex.Unlock()
-	output := c.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: floor}})
+	output := c.apply(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
 	for endpoint, service := range c.services {
 		service.Post(func(core *gateway.Gateway) { core.SetMachine(machine); core.Publish(&output, true) })
 		c.SetStatus(endpoint, &wire.GatewayStatus{Serving: true})
@@ -186,9 +187,9 @@ func (c *Cell) runCommands(stopped <-chan struct{}) {
 		case command := <-c.commands:
 			command()
 		case <-ticker.C:
-			c.apply(&wire.Entry{ClockAdvanceNs: int64(leaseClockInterval)})
+			c.apply(&logwire.Entry{ClockAdvanceNs: int64(leaseClockInterval)})
 			for c.getMachine().Position().HasDueWork {
-				c.apply(&wire.Entry{})
+				c.apply(&logwire.Entry{})
 			}
 			c.assignShards(&shardPlanner)
 		case <-stopped:
@@ -205,7 +206,7 @@ func (c *Cell) getMachine() *state.Machine {
 
 const gatewayNonce = 1
 
-func (c *Cell) apply(body *wire.Entry) state.Output {
+func (c *Cell) apply(body *logwire.Entry) state.Output {
 	machine := c.getMachine()
 	body.TimeUnixUs = time.Now().UnixMicro()
 	output, err := machine.Apply([]state.Entry{{Index: machine.Position().Index + 1, Term: 1, Body: body}}, gatewayNonce)
@@ -228,10 +229,10 @@ func (c *Cell) execute(request *wire.Request) *wire.Response {
 	if request.Class() != wire.ClassMutation {
 		return c.getMachine().Read(request, nil)
 	}
-	batch := &wire.CommandBatch{GatewayNonce: gatewayNonce, Commands: []*wire.Command{{Token: 1, Request: request}}}
-	output := c.apply(&wire.Entry{Batches: []*wire.CommandBatch{batch}})
+	batch := &logwire.CommandBatch{GatewayNonce: gatewayNonce, Commands: []*logwire.Command{{Token: 1, Request: request}}}
+	output := c.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
 	for len(output.Results) == 0 && output.Position.HasDueWork {
-		output = c.apply(&wire.Entry{})
+		output = c.apply(&logwire.Entry{})
 	}
 	return output.Results[0].Response
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/rawclient"
 )
 

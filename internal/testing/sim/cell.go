@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -33,7 +33,7 @@ func (s *simulation) startCell(chosen settings) {
 			return
 		}
 		drawElement(s.random, s.hosts...).postToCore(func(core *replica.Core) {
-			_ = core.Initialize(&wire.Genesis{Floor: s.floor, FirstLogIndex: s.floor}) // The next attempt follows.
+			_ = core.Initialize(&peerwire.Genesis{Floor: s.floor, FirstLogIndex: s.floor}) // The next attempt follows.
 		})
 		s.schedule(nil, s.drawDuration(0, initializeInterval), initialize)
 	}

@@ -5,20 +5,21 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const stateJeopardy = "session in jeopardy"
 
-// client is one process that uses the cell through internal/core/clientcore. It has one session at a time.
+// client is one process that uses the cell through internal/clientcore. It has one session at a time.
 type client struct {
 	simulation *simulation
 	name       string
 	tasks      taskGroup
 	clock      driftingClock
 	// caller is nil for a client without a certificate.
-	caller *wire.Caller
+	caller *logwire.Caller
 	// secret is that of the client's sessions, or nil.
 	secret []byte
 	// endpoints, link, caller and secret may change until the first call, which creates pool.

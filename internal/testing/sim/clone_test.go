@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -106,7 +107,7 @@ func TestUninformedOriginalCompletesNoQuorum(t *testing.T) {
 }
 
 // concealSupersession selects appends, and removes from the other messages what a superseded process would learn from them.
-func concealSupersession(message *wire.PeerMessage) bool {
+func concealSupersession(message *peerwire.PeerMessage) bool {
 	if message.Status != nil {
 		message.Status.ReceiverIncarnation = nil
 	}
@@ -139,12 +140,12 @@ func TestCloneInAColdStartSupersedesTheOriginalOnALaggingVoter(t *testing.T) {
 func TestCloneInAColdStartSupersedesTheOriginalOnAVoterWithOnlyTheFirstEntry(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		previousTerm := hosts[0].getEngine().core.Term()
-		s.runColdStartWithClone(hosts, func(message *wire.PeerMessage) bool {
+		s.runColdStartWithClone(hosts, func(message *peerwire.PeerMessage) bool {
 			if !hasRaftType(message, raftpb.MsgApp) {
 				return false
 			}
 			entries := message.Raft.Entries
-			if index := slices.IndexFunc(entries, func(entry *wire.RaftEntry) bool { return entry.Term > previousTerm }); index >= 0 {
+			if index := slices.IndexFunc(entries, func(entry *peerwire.RaftEntry) bool { return entry.Term > previousTerm }); index >= 0 {
 				message.Raft.Entries = entries[:index+1]
 			}
 			return message.Raft.LogTerm > previousTerm
@@ -280,9 +281,9 @@ func TestFenceDoesNotExcludeAVoterThatCatchesUpWithoutTheEntriesOfTheElection(t 
 			rebooted.start()
 			s.runFor(time.Second)
 			s.writeFile(winner) // The commit of the admission becomes durable.
-			s.dropMessages(func(message *wire.PeerMessage) bool {
+			s.dropMessages(func(message *peerwire.PeerMessage) bool {
 				if hasRaftType(message, raftpb.MsgApp) {
-					isNew := func(entry *wire.RaftEntry) bool { return entry.Term > previousTerm }
+					isNew := func(entry *peerwire.RaftEntry) bool { return entry.Term > previousTerm }
 					message.Raft.Entries = slices.DeleteFunc(slices.Clone(message.Raft.Entries), isNew)
 				}
 				return false
@@ -317,7 +318,7 @@ func TestFenceOfAFailedElectionDoesNotExcludeALaterStart(t *testing.T) {
 		rebooted.start()
 		s.runFor(time.Second)
 		previousTerm, core := candidate.getEngine().core.Term(), candidate.getEngine().core
-		reconnect := s.dropMessages(func(message *wire.PeerMessage) bool {
+		reconnect := s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			return core.Term() > previousTerm && !hasRaftType(message, raftpb.MsgPreVote)
 		}, candidate)
 		allowCandidate()
@@ -341,7 +342,7 @@ func TestFenceFromADelayedStatusDoesNotExcludeALaterStart(t *testing.T) {
 		winner, lagging, rebooted := hosts[1], hosts[0], hosts[2]
 		rebooted.cutPower()
 		rebooted.start()
-		releaseStatus := s.holdNextMessage(func(message *wire.PeerMessage) bool {
+		releaseStatus := s.holdNextMessage(func(message *peerwire.PeerMessage) bool {
 			return message.Status.GetElecting() && message.Status.EchoNonce != 0
 		}, rebooted, winner)
 		rebooted.cutPower()
@@ -351,8 +352,8 @@ func TestFenceFromADelayedStatusDoesNotExcludeALaterStart(t *testing.T) {
 		allowCandidates := s.restrictCandidates()
 		lagging.resign()
 		s.runFor(3 * time.Second)
-		resumeStatuses := s.dropMessages(func(message *wire.PeerMessage) bool {
-			return message.Status != nil && message.Status.DiskTrust == wire.DiskTrust_DISK_VERIFIED
+		resumeStatuses := s.dropMessages(func(message *peerwire.PeerMessage) bool {
+			return message.Status != nil && message.Status.DiskTrust == peerwire.DiskTrust_DISK_VERIFIED
 		}, rebooted, winner)
 		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner)
 		allowCandidates()
@@ -425,7 +426,7 @@ func (s *simulation) listHostsFromPrimary() []*host {
 // Expected to fail: earlier releases store no incarnations.
 func TestCloneSupersedesTheOriginalBeforeStateFormat5(t *testing.T) {
 	expectLostEntry(t, "reports-1 (state format 4)", func(s *simulation) {
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if message.Status != nil {
 				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
 			}

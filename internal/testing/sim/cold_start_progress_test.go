@@ -10,7 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
@@ -23,7 +23,7 @@ func (s *simulation) bootPartlyConnected(hosts []*host) {
 func (s *simulation) startPartlyConnected(hosts []*host) {
 	unreachable := hosts[1 : len(hosts)-1]
 	s.network.rules = nil
-	s.network.addRule(&linkRule{matches: func(from, to *host, _ *wire.PeerMessage) bool {
+	s.network.addRule(&linkRule{matches: func(from, to *host, _ *peerwire.PeerMessage) bool {
 		return from == hosts[0] && slices.Contains(unreachable, to) || to == hosts[0] && slices.Contains(unreachable, from)
 	}})
 	startHosts(hosts...)
@@ -170,7 +170,7 @@ func TestLogSuffixIsRelayedFromTheDisk(t *testing.T) {
 			holder.start()
 		}
 		// The pre-vote and the vote of a campaign each cause a request. Both precede the end of the read.
-		s.network.addRule(&linkRule{matches: func(_, to *host, message *wire.PeerMessage) bool {
+		s.network.addRule(&linkRule{matches: func(_, to *host, message *peerwire.PeerMessage) bool {
 			if to == holder && hasRaftType(message, raftpb.MsgProp) {
 				s.schedule(nil, 50*time.Millisecond, s.pause(&holder.logWriter))
 			}
@@ -218,7 +218,7 @@ func TestLogSuffixAfterAnUncommittedMembershipChangeLetsNoMinorityElect(t *testi
 		added, changeIndexes := s.hosts[len(hosts):], map[uint64]bool{}
 		startHosts(added...)
 		s.keepsMessageOrder = true
-		resumeReceiver := s.dropMessages(func(message *wire.PeerMessage) bool {
+		resumeReceiver := s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if len(changeIndexes) >= promotionChangeCount {
 				return true
 			}

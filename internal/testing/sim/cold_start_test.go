@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -109,8 +110,8 @@ func TestDiskStaysUnverifiedUntilItHasCaughtUp(t *testing.T) {
 func TestCountersAreRaisedAlthoughTheFirstPrimaryCrashes(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		cutPowerOfHosts(hosts...)
-		deliverPayloads := s.dropMessages(func(message *wire.PeerMessage) bool {
-			return slices.ContainsFunc(message.GetRaft().GetEntries(), func(entry *wire.RaftEntry) bool { return len(entry.Data) > 0 })
+		deliverPayloads := s.dropMessages(func(message *peerwire.PeerMessage) bool {
+			return slices.ContainsFunc(message.GetRaft().GetEntries(), func(entry *peerwire.RaftEntry) bool { return len(entry.Data) > 0 })
 		}, nil)
 		startHosts(hosts...)
 		s.stopAtNextTransition("became primary")

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 

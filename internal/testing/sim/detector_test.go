@@ -7,12 +7,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // countMessages returns the number of messages between replicas that isSelected matches during duration.
 func (s *simulation) countMessages(isSelected messageFilter, duration time.Duration) (messageCount int) {
-	stop := s.dropMessages(func(message *wire.PeerMessage) bool {
+	stop := s.dropMessages(func(message *peerwire.PeerMessage) bool {
 		if isSelected(message) {
 			messageCount++
 		}
@@ -123,7 +124,7 @@ func TestRoundTripOfADrainedQueueDelaysNoElection(t *testing.T) {
 		s.raiseRoundTrip(400 * time.Millisecond)
 		s.findPrimary().cutPower()
 		requestCount := 0
-		resumeVotes := s.dropMessages(func(message *wire.PeerMessage) bool {
+		resumeVotes := s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			isRequest := hasRaftType(message, raftpb.MsgVote)
 			if isRequest {
 				requestCount++

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
@@ -92,8 +92,8 @@ func (d *disk) cloneDurable() *disk {
 func (d *disk) getRaftID() uint64 { return d.decodeIdentity().RaftId }
 func (d *disk) hasDispute() bool  { return len(d.decodeIdentity().Disputes) > 0 }
 
-func (d *disk) decodeIdentity() *wire.Identity {
-	identity := &wire.Identity{}
+func (d *disk) decodeIdentity() *peerwire.Identity {
+	identity := &peerwire.Identity{}
 	if err := identity.UnmarshalVT(d.identity); err != nil {
 		panic(err)
 	}

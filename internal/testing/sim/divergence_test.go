@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -55,7 +56,7 @@ func TestDivergedWinnerOfAColdStartReplicatesItsLog(t *testing.T) {
 	runScript(t, chosen, func(s *simulation, hosts []*host) {
 		diverged := hosts[0]
 		s.dropMessages(isHeartbeatReply, nil)
-		s.dropMessages(func(message *wire.PeerMessage) bool { return message.ChecksumReport != nil }, nil, diverged)
+		s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.ChecksumReport != nil }, nil, diverged)
 		diverged.divergeAtNextEntry()
 		s.writeFile(hosts[1])
 		s.runFor(100 * time.Millisecond)
@@ -233,7 +234,7 @@ func TestUnusedPermissionToDiscardBlocksNoOtherRepair(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		s.writeFile(hosts[2])
 		permitCount, repaired := 0, hosts[1].getEngine().machine
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if message.Heartbeat.GetPermitsDiscard() {
 				permitCount++
 			}

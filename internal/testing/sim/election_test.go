@@ -7,15 +7,16 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // restrictCandidates drops the pre-vote requests of all other replicas.
 func (s *simulation) restrictCandidates(candidates ...*host) (stop func()) {
-	return s.network.addRule(&linkRule{matches: func(from, _ *host, message *wire.PeerMessage) bool {
+	return s.network.addRule(&linkRule{matches: func(from, _ *host, message *peerwire.PeerMessage) bool {
 		return hasRaftType(message, raftpb.MsgPreVote) && !slices.Contains(candidates, from)
 	}})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -191,7 +192,7 @@ func (e *engine) applyQueued() {
 
 // corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.
 func (e *engine) corruptEntry(entry *consensus.CommittedEntry) {
-	body := &wire.Entry{}
+	body := &logwire.Entry{}
 	e.simulation.requireNoError(body.UnmarshalVT(entry.Payload))
 	body.ClockAdvanceNs += int64(1 + slices.Index(e.simulation.hosts, e.host))
 	entry.Payload = wire.AppendMessage(nil, body)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // minUnreachableTime is how long a voter must have been silent for a cold start to proceed without it.
@@ -36,13 +36,13 @@ func newContacts(now time.Duration) contacts {
 	return contacts{startedAt: now, answeredAt: map[*host]time.Duration{}}
 }
 
-func (c *contacts) recordSend(message *wire.PeerMessage) {
+func (c *contacts) recordSend(message *peerwire.PeerMessage) {
 	if message.Status != nil {
 		c.nonce = message.Status.Nonce
 	}
 }
 
-func (c *contacts) recordReceipt(sender *host, message *wire.PeerMessage) {
+func (c *contacts) recordReceipt(sender *host, message *peerwire.PeerMessage) {
 	if status := message.Status; status != nil && status.EchoNonce == c.nonce && !status.DiskStalled {
 		c.answeredAt[sender] = c.now
 	}
@@ -62,7 +62,7 @@ func (s *simulation) classifyVote(e *engine) {
 	s.countState("voted in a cold start on a rolled-back disk")
 	isFaulty := func(h *host) bool { return h.hasLostData || !e.contacts.isReachable(h) }
 	isSecondRollback := func(h *host) bool { return h != e.host && h.disk.isRolledBack && !h.disk.isCopied }
-	if !e.disk.isCopied && slices.ContainsFunc(s.hosts, isSecondRollback) && slices.ContainsFunc(s.log.getRecentMemberships(), func(membership *wire.Membership) bool {
+	if !e.disk.isCopied && slices.ContainsFunc(s.hosts, isSecondRollback) && slices.ContainsFunc(s.log.getRecentMemberships(), func(membership *peerwire.Membership) bool {
 		return s.isMajority(membership, isFaulty)
 	}) {
 		s.endOutsideFaultModel("two undetectable rollbacks with an absent voter")
@@ -77,7 +77,7 @@ func (s *simulation) checkCopiedDiskIsCurrent(e *engine) {
 	}
 }
 
-func (s *simulation) isMajority(membership *wire.Membership, isCounted func(*host) bool) bool {
+func (s *simulation) isMajority(membership *peerwire.Membership, isCounted func(*host) bool) bool {
 	balance := 0
 	for _, member := range membership.Members {
 		switch {
@@ -101,7 +101,7 @@ func (s *simulation) canRollBack(target *host, image *disk) bool {
 	}
 	position, err := state.ReadPosition(image.store)
 	s.requireNoError(err)
-	stored := &wire.Configuration{}
+	stored := &peerwire.Configuration{}
 	s.requireNoError(stored.UnmarshalVT(position.Metadata))
 	return !s.isMajority(cmp.Or(stored.Membership, s.log.memberships[0]), func(h *host) bool { return h == target || h.hasLostData })
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -105,7 +106,7 @@ func (in *injector) partitionNetwork(target *host) bool {
 // or master lease ends. If the messages of reads pass, the deposed primary gets replies from its successor's voters.
 func (in *injector) partitionWithCrashHints(target *host) bool {
 	partition, passesReads := newPartition(target), in.simulation.drawBool(0.7)
-	return in.addLinkRule(&linkRule{matches: func(from, to *host, message *wire.PeerMessage) bool {
+	return in.addLinkRule(&linkRule{matches: func(from, to *host, message *peerwire.PeerMessage) bool {
 		return partition.matches(from, to, message) && (!passesReads || message.ReadIndexRequest == nil && message.ReadIndexReply == nil)
 	}}) && in.sendFalseCrashHints(target)
 }
@@ -116,26 +117,26 @@ func (in *injector) partitionOneWay(target *host) bool {
 		senders, receivers = receivers, senders
 	}
 	in.simulation.tracef("fault", "from %v to %v", senders, receivers)
-	return in.addLinkRule(&linkRule{matches: func(from, to *host, _ *wire.PeerMessage) bool {
+	return in.addLinkRule(&linkRule{matches: func(from, to *host, _ *peerwire.PeerMessage) bool {
 		return slices.Contains(senders, from) && slices.Contains(receivers, to)
 	}})
 }
 
 func (in *injector) blockMessageKind(target *host) bool {
 	isBlocked := drawElement(in.simulation.random,
-		func(m *wire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgApp) },
-		func(m *wire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgAppResp) },
-		func(m *wire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgVote, raftpb.MsgTimeoutNow) },
-		func(m *wire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgVoteResp) },
-		func(m *wire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgPreVoteResp) },
-		func(m *wire.PeerMessage) bool { return m.Heartbeat != nil },
-		func(m *wire.PeerMessage) bool { return m.HeartbeatReply != nil },
-		func(m *wire.PeerMessage) bool { return m.Status != nil },
-		func(m *wire.PeerMessage) bool { return m.CommandBatch != nil || m.RelayRequest != nil },
-		func(m *wire.PeerMessage) bool { return m.ReadIndexReply != nil || m.RelayReply != nil },
+		func(m *peerwire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgApp) },
+		func(m *peerwire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgAppResp) },
+		func(m *peerwire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgVote, raftpb.MsgTimeoutNow) },
+		func(m *peerwire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgVoteResp) },
+		func(m *peerwire.PeerMessage) bool { return hasRaftType(m, raftpb.MsgPreVoteResp) },
+		func(m *peerwire.PeerMessage) bool { return m.Heartbeat != nil },
+		func(m *peerwire.PeerMessage) bool { return m.HeartbeatReply != nil },
+		func(m *peerwire.PeerMessage) bool { return m.Status != nil },
+		func(m *peerwire.PeerMessage) bool { return m.CommandBatch != nil || m.RelayRequest != nil },
+		func(m *peerwire.PeerMessage) bool { return m.ReadIndexReply != nil || m.RelayReply != nil },
 	)
 	receivers := in.drawGroup(target, 0.6)
-	return in.addLinkRule(&linkRule{matches: func(_, to *host, message *wire.PeerMessage) bool {
+	return in.addLinkRule(&linkRule{matches: func(_, to *host, message *peerwire.PeerMessage) bool {
 		return isBlocked(message) && slices.Contains(receivers, to)
 	}})
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // electBeforeLateVote reboots a voter, and stops when winner has won without its vote. Nothing commits until
@@ -59,7 +59,7 @@ func TestLateVoteOfAnEarlierStartDoesNotSupersedeALaterStart(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		rebooted, winner := hosts[0], hosts[1]
 		nonceByIndex := map[uint64]uint64{}
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if hasRaftType(message, raftpb.MsgApp) {
 				for _, entry := range raftadapter.DecodeMessage(message).Entries {
 					if incarnation := consensus.DecodeIncarnation(entry); incarnation != nil && entry.GetTerm() == message.Raft.Term {

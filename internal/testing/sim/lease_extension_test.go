@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -117,8 +119,8 @@ func TestSecondFailoverToARestartedVoterExtendsNoLease(t *testing.T) {
 		resumeCommits := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil)
 		s.sendOnce(restarted, s.newPutRequest(filePaths[0]))
 		s.runFor(20 * time.Millisecond)
-		s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, nil, restarted)
-		resumeVotes := s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, nil, restarted)
+		resumeVotes := s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			return hasRaftType(message, raftpb.MsgVoteResp) && message.FromId != restarted.disk.getRaftID()
 		}, nil)
 		restarted.kill()
@@ -144,7 +146,7 @@ func TestDelayedAdmissionHidesNoOutage(t *testing.T) {
 		disconnected := s.addClientWithSession(lease)
 		disconnected.crash()
 		s.runFor(lease - 3*time.Second)
-		releaseAdmission := s.holdMessages(func(message *wire.PeerMessage) bool { return message.Status.GetAdmissionIndex() != 0 }, nil, restarted)
+		releaseAdmission := s.holdMessages(func(message *peerwire.PeerMessage) bool { return message.Status.GetAdmissionIndex() != 0 }, nil, restarted)
 		restarted.kill()
 		restarted.start()
 		s.runFor(500 * time.Millisecond)
@@ -400,7 +402,7 @@ func TestAppliedExtensionIsNotRepeated(t *testing.T) {
 				extensionCount := s.result.Coverage[stateLeasesExtended]
 				resumeMessages := s.dropMessages(isAnyMessage, nil)
 				s.runFor(outage)
-				resumeHeartbeats := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, primary)
+				resumeHeartbeats := s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, primary)
 				resumeCandidates := s.restrictCandidates(primary)
 				resumeMessages()
 				s.stopWhen("the leases are extended", func() bool { return s.result.Coverage[stateLeasesExtended] > extensionCount })
@@ -422,9 +424,9 @@ func TestAppliedExtensionIsNotRepeated(t *testing.T) {
 	}
 }
 
-func carriesExtension(message *wire.PeerMessage) bool {
-	return slices.ContainsFunc(message.Raft.GetEntries(), func(entry *wire.RaftEntry) bool {
-		var body wire.Entry
+func carriesExtension(message *peerwire.PeerMessage) bool {
+	return slices.ContainsFunc(message.Raft.GetEntries(), func(entry *peerwire.RaftEntry) bool {
+		var body logwire.Entry
 		return body.UnmarshalVT(consensus.GetPayload(&raftpb.Entry{Data: entry.Data})) == nil && body.ExtendLeases
 	})
 }

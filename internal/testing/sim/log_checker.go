@@ -9,6 +9,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -39,11 +41,11 @@ type logChecker struct {
 	referenceStore *kv.MemoryStore
 
 	// The last of memberships is from the entry at configurationIndex.
-	memberships        []*wire.Membership
+	memberships        []*peerwire.Membership
 	configurationIndex uint64
 	isJoint            bool
 	// settledMembership is the latest whose change is complete.
-	settledMembership *wire.Membership
+	settledMembership *peerwire.Membership
 	primaryByTerm     map[uint64]*engine
 }
 
@@ -59,7 +61,7 @@ func (c *logChecker) getEntry(index uint64) *committedEntry {
 }
 
 // getMembership returns nil before the first election.
-func (c *logChecker) getMembership() *wire.Membership {
+func (c *logChecker) getMembership() *peerwire.Membership {
 	if len(c.memberships) == 0 {
 		return nil
 	}
@@ -67,13 +69,13 @@ func (c *logChecker) getMembership() *wire.Membership {
 }
 
 // getRecentMemberships includes the previous membership, because a change takes effect only when it is delivered.
-func (c *logChecker) getRecentMemberships() []*wire.Membership {
+func (c *logChecker) getRecentMemberships() []*peerwire.Membership {
 	return c.memberships[max(0, len(c.memberships)-2):]
 }
 
 // getSettledMembership returns the latest membership whose commit a majority has on disk, or nil. Until
 // then a power loss brings the cell back to the previous one.
-func (c *logChecker) getSettledMembership() *wire.Membership {
+func (c *logChecker) getSettledMembership() *peerwire.Membership {
 	hasCommitRecord := func(h *host) bool { return h.disk.log.CloneDurable().HardState().GetCommit() >= c.configurationIndex }
 	if latest := c.getMembership(); latest != c.settledMembership && !c.isJoint && c.simulation.isMajority(latest, hasCommitRecord) {
 		c.settledMembership = latest
@@ -100,7 +102,7 @@ func (c *logChecker) checkCell(e *engine) {
 }
 
 func (c *logChecker) initialize(founder *disk) {
-	identity := &wire.Identity{}
+	identity := &peerwire.Identity{}
 	c.simulation.requireNoError(identity.UnmarshalVT(founder.identity))
 	genesis := identity.Genesis
 	c.cellID, c.referenceStore, c.primaryByTerm = genesis.CellId, kv.NewMemoryStore(), map[uint64]*engine{}
@@ -112,7 +114,7 @@ func (c *logChecker) initialize(founder *disk) {
 	c.reference.SetSimulationBounds(bounds)
 	c.appendEntry(consensus.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
-		Payload: wire.AppendMessage(nil, &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor, StateFormat: genesis.StateFormat}}),
+		Payload: wire.AppendMessage(nil, &logwire.Entry{Initialize: &logwire.Initialize{Floor: genesis.Floor, StateFormat: genesis.StateFormat}}),
 	}, 1)
 }
 
@@ -161,7 +163,7 @@ func (c *logChecker) checkDelivery(e *engine, entries []consensus.CommittedEntry
 func (c *logChecker) checkDurability(entry consensus.CommittedEntry) {
 	isOnDisk := func(d *disk) bool { return containsEntry(d.log.CloneDurable(), entry.Index, entry.Term) }
 	hasSynced := func(h *host) bool { return isOnDisk(h.disk) || slices.ContainsFunc(h.lostDisks, isOnDisk) }
-	if !slices.ContainsFunc(c.getRecentMemberships(), func(membership *wire.Membership) bool {
+	if !slices.ContainsFunc(c.getRecentMemberships(), func(membership *peerwire.Membership) bool {
 		return c.simulation.isMajority(membership, hasSynced)
 	}) {
 		c.simulation.failf("commit before durability", "no majority has synced entry %d of term %d", entry.Index, entry.Term)
@@ -172,10 +174,10 @@ func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTer
 	s := c.simulation
 	entry := state.Entry{Index: committed.Index, Term: committed.Term, Metadata: committed.Configuration}
 	if committed.Payload != nil {
-		entry.Body = &wire.Entry{}
+		entry.Body = &logwire.Entry{}
 		s.requireNoError(entry.Body.UnmarshalVT(committed.Payload))
 	}
-	var commands []*wire.Command
+	var commands []*logwire.Command
 	for _, batch := range entry.Body.GetBatches() {
 		batch.GatewayNonce = referenceNonce
 		commands = append(commands, batch.Commands...)
@@ -198,7 +200,7 @@ func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTer
 }
 
 func (c *logChecker) appendMembership(encoded []byte) {
-	configuration, raftConfiguration := &wire.Configuration{}, &raftpb.ConfState{}
+	configuration, raftConfiguration := &peerwire.Configuration{}, &raftpb.ConfState{}
 	c.simulation.requireNoError(configuration.UnmarshalVT(encoded))
 	c.simulation.requireNoError(proto.Unmarshal(configuration.RaftConfiguration, raftConfiguration))
 	if configuration.Membership.Version == c.getMembership().GetVersion() {
@@ -211,7 +213,7 @@ func (c *logChecker) appendMembership(encoded []byte) {
 }
 
 // checkGatewayOnlyMembers is called with each membership before it is recorded.
-func (c *logChecker) checkGatewayOnlyMembers(next *wire.Membership, raftConfiguration *raftpb.ConfState) {
+func (c *logChecker) checkGatewayOnlyMembers(next *peerwire.Membership, raftConfiguration *raftpb.ConfState) {
 	s := c.simulation
 	for _, member := range next.Members {
 		if previous := consensus.FindMember(c.getMembership(), member.Name); previous != nil && previous.GatewayOnly != member.GatewayOnly {

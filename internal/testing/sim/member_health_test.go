@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -53,7 +54,7 @@ func TestVoterWithABacklogIsNoPartOfTheRemainingMajority(t *testing.T) {
 func TestDistantLearnerIsPromotedUnderSteadyWrites(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		primary, erased := hosts[0], hosts[2]
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if hasRaftType(message, raftpb.MsgSnap) {
 				return false
 			}

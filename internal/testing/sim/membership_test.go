@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -119,8 +120,8 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
 
 		var lastIndex uint64 // precedes the final configuration
-		s.holdNextMessage(func(m *wire.PeerMessage) bool {
-			return slices.ContainsFunc(m.Raft.GetEntries(), func(entry *wire.RaftEntry) bool {
+		s.holdNextMessage(func(m *peerwire.PeerMessage) bool {
+			return slices.ContainsFunc(m.Raft.GetEntries(), func(entry *peerwire.RaftEntry) bool {
 				isFinal := raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 && entry.Index > s.log.configurationIndex
 				if isFinal {
 					lastIndex = entry.Index - 1
@@ -128,7 +129,7 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 				return isFinal
 			})
 		}, removed)()
-		releaseAcknowledgement := s.holdMessages(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
+		releaseAcknowledgement := s.holdMessages(func(m *peerwire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
 		s.stopWhen("both logs hold the final configuration", func() bool { return remaining.disk.log.LastIndex() > lastIndex })
 		s.dropMessages(isAnyMessage, removed)
 		s.sendOnce(removed, s.newPutRequest(filePaths[0]))
@@ -145,9 +146,9 @@ func TestDelayedStatusOfAnErasedStartAddsNoLearner(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		primary, erased := hosts[0], hosts[2]
 		erased.restartOnEmptyDisk()
-		release := s.holdNextMessage(func(message *wire.PeerMessage) bool {
+		release := s.holdNextMessage(func(message *peerwire.PeerMessage) bool {
 			status := message.Status
-			return status.GetPhase() == wire.Phase_PHASE_RECOVERING && status.LastIndex == 0 && status.EchoNonce != 0
+			return status.GetPhase() == peerwire.Phase_PHASE_RECOVERING && status.LastIndex == 0 && status.EchoNonce != 0
 		}, erased, primary)
 		s.runFor(time.Second)
 		erased.restartOnEmptyDisk()

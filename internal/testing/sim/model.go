@@ -7,8 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ const (
 type operation struct {
 	request *wire.Request
 	// caller is nil for a client without a certificate.
-	caller    *wire.Caller
+	caller    *logwire.Caller
 	invokedAt time.Duration
 	// committedIndex is the last index of the log at the invocation, and historyIndex that of model.history.
 	committedIndex uint64
@@ -102,7 +103,7 @@ func (m *model) beginOperation(request *wire.Request) *operation {
 func (m *model) findOperation(request *wire.Request) *operation { return m.operations[request.Tag-1] }
 
 // applyEntry takes a committed entry, whose body may be nil, and the reference machine's output for it.
-func (m *model) applyEntry(body *wire.Entry, commands []*wire.Command, output *state.Output) {
+func (m *model) applyEntry(body *logwire.Entry, commands []*logwire.Command, output *state.Output) {
 	previous, events := m.history[len(m.history)-1], output.Events
 	if body.GetInitialize() != nil {
 		m.historyStartRevision = output.Position.Revision

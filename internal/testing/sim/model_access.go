@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -36,20 +37,20 @@ func isAtOrBelow(path, ancestor string) bool {
 }
 
 // hasRule reports whether caller needs no rule, or has one that matches.
-func (r accessRules) hasRule(caller *wire.Caller, matches func(*wire.AclRule) bool) bool {
+func (r accessRules) hasRule(caller *logwire.Caller, matches func(*wire.AclRule) bool) bool {
 	return caller == nil || caller.Operator || slices.ContainsFunc(r, func(rule *wire.AclRule) bool {
 		return (rule.Principal == caller.Principal || rule.Principal == anyPrincipal) && matches(rule)
 	})
 }
 
 // hasPermission reports whether caller has any of the bits of permissions on path.
-func (r accessRules) hasPermission(caller *wire.Caller, path string, permissions uint32) bool {
+func (r accessRules) hasPermission(caller *logwire.Caller, path string, permissions uint32) bool {
 	return r.hasRule(caller, func(rule *wire.AclRule) bool {
 		return rule.Permissions&permissions != 0 && isAtOrBelow(path, rule.Path)
 	})
 }
 
-func (r accessRules) permitsRequest(caller *wire.Caller, request *wire.Request) bool {
+func (r accessRules) permitsRequest(caller *logwire.Caller, request *wire.Request) bool {
 	switch o := request.Operation.(type) {
 	case *wire.Request_Transaction:
 		return r.permitsTransaction(caller, o.Transaction)
@@ -72,7 +73,7 @@ func (r accessRules) permitsRequest(caller *wire.Caller, request *wire.Request) 
 	}
 }
 
-func (r accessRules) permitsTransaction(caller *wire.Caller, transaction *wire.Transaction) bool {
+func (r accessRules) permitsTransaction(caller *logwire.Caller, transaction *wire.Transaction) bool {
 	return !slices.ContainsFunc(transaction.Conditions, func(condition *wire.Condition) bool {
 		if condition.Kind == wire.Condition_SEQUENCER {
 			return !r.hasPermission(caller, condition.Path, readOrLockPermission)

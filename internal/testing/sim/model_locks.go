@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -15,7 +16,7 @@ type modelClaim struct {
 	origin     *operation
 	isNumbered bool
 	// caller is that of the first acquire.
-	caller    *wire.Caller
+	caller    *logwire.Caller
 	sequencer uint64
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -153,7 +154,7 @@ func (ms *modelState) getLockHistory(request *wire.GetLockHistory) *wire.LockHis
 	return page
 }
 
-func (ms *modelState) describeSession(id uint64, caller *wire.Caller) *wire.Response {
+func (ms *modelState) describeSession(id uint64, caller *logwire.Caller) *wire.Response {
 	session := ms.findSession(id)
 	if session == nil {
 		return newRejection(wire.Code_SESSION_EXPIRED)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ func (ms *modelState) findSession(id uint64) *sessionRecord {
 	return nil
 }
 
-func (r *sessionRecord) isOwnedBy(caller *wire.Caller) bool {
+func (r *sessionRecord) isOwnedBy(caller *logwire.Caller) bool {
 	return caller == nil || caller.Principal == r.creation.caller.GetPrincipal()
 }
 
@@ -118,7 +119,7 @@ func (m *model) endSession(id uint64, cause wire.Event_Cause) {
 }
 
 // advanceLeaseClock gives a session at most two leases on the lease clock: its own and one of extensions.
-func (m *model) advanceLeaseClock(body *wire.Entry) {
+func (m *model) advanceLeaseClock(body *logwire.Entry) {
 	previousClock := m.leaseClock
 	m.leaseClock += time.Duration(body.GetClockAdvanceNs())
 	for _, session := range slices.Clone(m.sessions) {

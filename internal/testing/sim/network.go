@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ const maxMessageDelay = 4 * time.Second
 
 // linkRule intercepts the messages that it matches.
 type linkRule struct {
-	matches func(from, to *host, message *wire.PeerMessage) bool
+	matches func(from, to *host, message *peerwire.PeerMessage) bool
 	// holdsMessages makes the rule deliver the messages when it is removed, instead of dropping them.
 	holdsMessages bool
 	held          []func()
@@ -44,7 +45,7 @@ func (n *network) addRule(rule *linkRule) (remove func()) {
 	}
 }
 
-func (n *network) findRule(from, to *host, message *wire.PeerMessage) *linkRule {
+func (n *network) findRule(from, to *host, message *peerwire.PeerMessage) *linkRule {
 	for _, rule := range n.rules {
 		if rule.matches(from, to, message) {
 			return rule
@@ -55,12 +56,12 @@ func (n *network) findRule(from, to *host, message *wire.PeerMessage) *linkRule 
 
 // newPartition returns the rule that separates side from all other hosts, in both directions.
 func newPartition(side ...*host) *linkRule {
-	return &linkRule{matches: func(from, to *host, _ *wire.PeerMessage) bool {
+	return &linkRule{matches: func(from, to *host, _ *peerwire.PeerMessage) bool {
 		return slices.Contains(side, from) != slices.Contains(side, to)
 	}}
 }
 
-func hasRaftType(message *wire.PeerMessage, types ...raftpb.MessageType) bool {
+func hasRaftType(message *peerwire.PeerMessage, types ...raftpb.MessageType) bool {
 	return message.Raft != nil && slices.Contains(types, raftpb.MessageType(message.Raft.Type))
 }
 
@@ -72,7 +73,7 @@ func (n *network) drawDelay() time.Duration {
 	return s.drawDuration(s.linkLatency/2, 3*s.linkLatency/2)
 }
 
-func (n *network) send(from, to *host, message *wire.PeerMessage) {
+func (n *network) send(from, to *host, message *peerwire.PeerMessage) {
 	s, rule := n.simulation, n.findRule(from, to, message) // A rule can modify message.
 	frame := wire.AppendMessage(nil, message)
 	s.result.Fingerprint = bits.RotateLeft64(s.result.Fingerprint, 1) ^ xxhash.Sum64(frame) ^ uint64(s.now)
@@ -97,7 +98,7 @@ func (n *network) deliver(from, to *host, encoded []byte) {
 	if to.process == nil {
 		return
 	}
-	s, decoded := n.simulation, &wire.PeerMessage{}
+	s, decoded := n.simulation, &peerwire.PeerMessage{}
 	s.requireNoError(decoded.UnmarshalVTUnsafe(encoded))
 	if s.trace != nil {
 		s.tracef("message", "%s>%s %v", from.name, to.name, decoded)
@@ -107,7 +108,7 @@ func (n *network) deliver(from, to *host, encoded []byte) {
 
 // isDuplicable excludes a gateway's requests, whose copies the router counts to classify an error.
 // The transport sends every message at most once; only the router relies on that.
-func isDuplicable(message *wire.PeerMessage) bool {
+func isDuplicable(message *peerwire.PeerMessage) bool {
 	return message.CommandBatch == nil && message.RelayRequest == nil
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 func (h *host) restartOnImage(image *disk, isCopied bool) {
@@ -72,11 +72,11 @@ func TestFirstCommitOutdatesAForgottenVote(t *testing.T) {
 		image, term := c.disk.cloneDurable(), b.getEngine().core.Term()
 		s.restrictCandidates(a, e)
 		allowA := s.restrictCandidates(e)
-		stopHidingTerm := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Status.GetTerm() > term }, nil, a, b, d)
+		stopHidingTerm := s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.Status.GetTerm() > term }, nil, a, b, d)
 		s.dropMessages(selectRaftTypes(raftpb.MsgVote), e, a, b)
 		releaseRequests := s.holdMessages(selectRaftTypes(raftpb.MsgVote), e, d)
 		b.resign()
-		s.holdNextMessage(func(message *wire.PeerMessage) bool {
+		s.holdNextMessage(func(message *peerwire.PeerMessage) bool {
 			return hasRaftType(message, raftpb.MsgVoteResp) && message.Raft.Term == term+2
 		}, c)()
 		resumeE := s.pause(&e.process.tasks)

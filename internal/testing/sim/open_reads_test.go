@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -15,7 +16,7 @@ func TestReopenedStateDeniesNoPermittedWatch(t *testing.T) {
 	const watchCount = 50 // One of them is always due for a progress notification.
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		backup, c := hosts[1], s.addClient()
-		c.endpoints, c.caller = []*host{backup}, &wire.Caller{Principal: principals[0]}
+		c.endpoints, c.caller = []*host{backup}, &logwire.Caller{Principal: principals[0]}
 		s.requireSuccess(s.sendOnce(backup, newSetRuleRequest("/", principals[0], wire.PermissionRead)))
 		for range watchCount {
 			c.startCall(newWatchRequest(&wire.Watch{Path: filePaths[0]}), unlimitedTimeout, func(*operation) {})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ func TestReplacedMachineDoesNotDisplaceItsReplacement(t *testing.T) {
 		s.requireSuccess(s.sendOnce(primary, newAdministerRequest(wire.Administer_REPLACE_MEMBER, replacement.name, "new:7601")))
 		// A status of the old machine follows each one of the replacement.
 		var oldStatus []byte
-		s.network.addRule(&linkRule{matches: func(from, to *host, message *wire.PeerMessage) bool {
+		s.network.addRule(&linkRule{matches: func(from, to *host, message *peerwire.PeerMessage) bool {
 			if to == primary && from == oldMachine && message.Status != nil {
 				oldStatus = wire.AppendMessage(nil, message)
 			} else if to == primary && from == replacement && message.Status != nil {
@@ -125,7 +126,7 @@ func TestEmptyReplicaWithStalePeersJoinsOnceTheCellHasAPrimary(t *testing.T) {
 		s.runFor(time.Second)
 		emptied.restartOnEmptyDisk()
 		s.runFor(time.Second)
-		emptied.postToCore(func(core *replica.Core) { _ = core.Initialize(&wire.Genesis{}) })
+		emptied.postToCore(func(core *replica.Core) { _ = core.Initialize(&peerwire.Genesis{}) })
 		s.runFor(time.Second)
 		core := emptied.getEngine().core
 		s.requireTrue(core.CellID() == 0 && strings.Contains(core.Status().Problem, wire.ExistingCellText), "the empty replica forms no cell, and says why")
@@ -145,7 +146,7 @@ func TestMemberThatReachesOneEmptyVoterPreventsANewCell(t *testing.T) {
 			h.restartOnEmptyDisk()
 		}
 		s.runFor(time.Second)
-		failure := voters[0].getEngine().core.Initialize(&wire.Genesis{})
+		failure := voters[0].getEngine().core.Initialize(&peerwire.Genesis{})
 		s.requireTrue(failure.GetCode() == wire.Code_FAILED_PRECONDITION, "the first voter refuses to form a cell")
 	})
 }
@@ -155,15 +156,15 @@ func TestLostMembershipIsNotAdopted(t *testing.T) {
 	for _, arrivesBeforeTheElection := range []bool{false, true} {
 		runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 			core, receiver := hosts[0].getEngine().core, hosts[1]
-			lost := &wire.Membership{Version: 5, LogTerm: core.Term(), LogIndex: core.CommitIndex() + 100}
+			lost := &peerwire.Membership{Version: 5, LogTerm: core.Term(), LogIndex: core.CommitIndex() + 100}
 			for _, member := range core.Membership().Members {
 				if member.Name != receiver.name {
 					lost.Members = append(lost.Members, member)
 				}
 			}
 			sendStatus := func() {
-				s.network.send(hosts[2], receiver, &wire.PeerMessage{CellId: core.CellID(), FromId: hosts[2].disk.getRaftID(), Status: &wire.PeerStatus{
-					Nonce: 1, PeerAddress: receiver.peers[hosts[2].name], Phase: wire.Phase_PHASE_RECOVERING, MembershipVersion: lost.Version, Membership: lost,
+				s.network.send(hosts[2], receiver, &peerwire.PeerMessage{CellId: core.CellID(), FromId: hosts[2].disk.getRaftID(), Status: &peerwire.PeerStatus{
+					Nonce: 1, PeerAddress: receiver.peers[hosts[2].name], Phase: peerwire.Phase_PHASE_RECOVERING, MembershipVersion: lost.Version, Membership: lost,
 				}})
 				s.runFor(pollInterval)
 			}

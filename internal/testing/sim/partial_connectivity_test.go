@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -22,7 +23,7 @@ func TestBackupThatReachesOnlyThePrimaryRelaysItsReads(t *testing.T) {
 
 		restoreLink()
 		s.runFor(time.Second)
-		s.dropMessages(func(message *wire.PeerMessage) bool { return message.RelayRequest != nil }, backup)
+		s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.RelayRequest != nil }, backup)
 		s.requireService(backup)
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/transport"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // peerConnection is one side of a connection on a limited link. It has the lanes and the send window of the production transport.
@@ -31,7 +31,7 @@ func (p *process) findPeerConnection(receiver *process) *peerConnection {
 	return p.peerConnections[index]
 }
 
-func (p *process) enqueuePeerMessage(receiver *process, message *wire.PeerMessage) {
+func (p *process) enqueuePeerMessage(receiver *process, message *peerwire.PeerMessage) {
 	if receiver == nil {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )

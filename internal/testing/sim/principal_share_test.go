@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ func runFloodOfOnePrincipal(class wire.Class) func(*simulation) {
 		s.startHealthyCell(chosen)
 		addClientAs := func(principal string) *client {
 			c := s.addClient()
-			c.caller = &wire.Caller{Principal: principal}
+			c.caller = &logwire.Caller{Principal: principal}
 			c.createSession(wire.DefaultSessionLease, func() {})
 			return c
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -203,7 +204,7 @@ func (p *process) prepareMachine(machine *state.Machine) {
 	p.machine, p.openedIndex = machine, machine.Position().Index
 }
 
-func (p *process) Send(peer string, message *wire.PeerMessage) {
+func (p *process) Send(peer string, message *peerwire.PeerMessage) {
 	if message.RelayRequest != nil {
 		p.simulation.countState("relayed a request")
 	}

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // isConfirmation selects the messages with which a replica vouches for a primary.
-func isConfirmation(message *wire.PeerMessage) bool {
+func isConfirmation(message *peerwire.PeerMessage) bool {
 	return message.HeartbeatReply != nil || message.ReadIndexReply != nil
 }
 
@@ -74,7 +74,7 @@ func TestReplyToAnEarlierReadConfirmsNoRead(t *testing.T) {
 func TestVoterOfALaterTermConfirmsNoRead(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		s.deposeUnnoticed(hosts)()
-		s.dropMessages(func(message *wire.PeerMessage) bool { return message.ReadIndexReply == nil }, nil, hosts[0])
+		s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.ReadIndexReply == nil }, nil, hosts[0])
 		s.dropMessages(isAnyMessage, s.findPrimary(), hosts[0])
 		read := s.sendOnce(hosts[0], newGetRequest(filePaths[0]))
 		s.runFor(200 * time.Millisecond)

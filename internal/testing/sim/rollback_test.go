@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // c votes for e and forgets it. If a heartbeat round admitted c, then a would commit on a, b and c,
@@ -104,7 +104,7 @@ func TestRecoveringReplicaLeavesTheElectionToACaughtUpMajority(t *testing.T) {
 		s.dropMessages(isHeartbeat, d)
 		releaseRequest := s.holdMessages(selectRaftTypes(raftpb.MsgVote), a, b)
 		term := e.getEngine().core.Term()
-		stopHidingTerm := s.dropMessages(func(message *wire.PeerMessage) bool { return message.Status.GetTerm() > term }, nil)
+		stopHidingTerm := s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.Status.GetTerm() > term }, nil)
 		e.resign()
 		s.holdNextMessage(selectRaftTypes(raftpb.MsgVoteResp), c)()
 		resumeA := s.pause(&a.process.tasks)
@@ -170,8 +170,8 @@ func TestColdStartRefusesATermThatAPeerHadBefore(t *testing.T) {
 	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
 		b, a, c, d, e := hosts[0], hosts[1], hosts[2], hosts[3], hosts[4]
 		image, term := c.disk.cloneDurable(), b.getEngine().core.Term()+1
-		s.dropMessages(func(m *wire.PeerMessage) bool { return !hasRaftType(m, raftpb.MsgPreVote) }, a, b, d, e)
-		s.dropMessages(func(m *wire.PeerMessage) bool { return m.Status.GetTerm() >= term }, c, b, d, e)
+		s.dropMessages(func(m *peerwire.PeerMessage) bool { return !hasRaftType(m, raftpb.MsgPreVote) }, a, b, d, e)
+		s.dropMessages(func(m *peerwire.PeerMessage) bool { return m.Status.GetTerm() >= term }, c, b, d, e)
 		s.dropMessages(selectRaftTypes(raftpb.MsgVote), b, a, d, e)
 		s.restrictCandidates(a, b)
 		allowB := s.restrictCandidates(a)
@@ -215,7 +215,7 @@ func TestRolledBackBackupWithoutHeartbeatsCausesNoAppendLoop(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 		resumeHeartbeats := s.dropMessages(isHeartbeat, primary, backup)
 		rejectionCount := 0
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if hasRaftType(message, raftpb.MsgAppResp) && message.Raft.Reject {
 				rejectionCount++
 			}

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // RunSeed runs one random schedule: a new cell under load and faults, then the checks of liveness
@@ -131,7 +131,7 @@ func (s *simulation) checkSessionLiveness() {
 		s.failf("healthy session expired", "session %d of %s", healthyID, healthy.name)
 	}
 	// A cell with fewer voters has no majority during a restart, so its outages are real.
-	voters := slices.DeleteFunc(slices.Clone(s.log.getMembership().Members), (*wire.Member).GetGatewayOnly)
+	voters := slices.DeleteFunc(slices.Clone(s.log.getMembership().Members), (*peerwire.Member).GetGatewayOnly)
 	if len(voters) >= 3 && s.result.Coverage[stateLeasesExtended] != extensionCount {
 		s.failf("late expiry", "an ordinary failover extended the session leases")
 	}

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // seedsPerScript is the number of times that a script runs, each with other delays and Raft IDs.
@@ -85,19 +85,19 @@ func (s *simulation) writeFile(gateway *host) {
 }
 
 // messageFilter selects messages by their content.
-type messageFilter func(*wire.PeerMessage) bool
+type messageFilter func(*peerwire.PeerMessage) bool
 
-func isAnyMessage(*wire.PeerMessage) bool             { return true }
-func isHeartbeat(message *wire.PeerMessage) bool      { return message.Heartbeat != nil }
-func isHeartbeatReply(message *wire.PeerMessage) bool { return message.HeartbeatReply != nil }
+func isAnyMessage(*peerwire.PeerMessage) bool             { return true }
+func isHeartbeat(message *peerwire.PeerMessage) bool      { return message.Heartbeat != nil }
+func isHeartbeatReply(message *peerwire.PeerMessage) bool { return message.HeartbeatReply != nil }
 
 func selectRaftTypes(types ...raftpb.MessageType) messageFilter {
-	return func(message *wire.PeerMessage) bool { return hasRaftType(message, types...) }
+	return func(message *peerwire.PeerMessage) bool { return hasRaftType(message, types...) }
 }
 
 // newLinkRule matches any sender if sender is nil, and any receiver if there are no receivers.
 func newLinkRule(isSelected messageFilter, sender *host, receivers []*host) *linkRule {
-	return &linkRule{matches: func(from, to *host, message *wire.PeerMessage) bool {
+	return &linkRule{matches: func(from, to *host, message *peerwire.PeerMessage) bool {
 		return (sender == nil || from == sender) && (len(receivers) == 0 || slices.Contains(receivers, to)) && isSelected(message)
 	}}
 }
@@ -115,7 +115,7 @@ func (s *simulation) holdMessages(isSelected messageFilter, sender *host, receiv
 // holdNextMessage runs until a selected message is sent, and holds only that one.
 func (s *simulation) holdNextMessage(isSelected messageFilter, sender *host, receivers ...*host) (release func()) {
 	matchCount := 0
-	release = s.holdMessages(func(message *wire.PeerMessage) bool {
+	release = s.holdMessages(func(message *peerwire.PeerMessage) bool {
 		if !isSelected(message) {
 			return false
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
 // serialWorker is a thread that spends settings.requestTime on each request, in order of arrival.
@@ -28,7 +28,7 @@ func (s *simulation) countTimedCommands(batches []*consensus.ApplyBatch) (comman
 	}
 	for _, batch := range batches {
 		for _, entry := range batch.Entries {
-			var body wire.Entry
+			var body logwire.Entry
 			s.requireNoError(body.UnmarshalVTUnsafe(entry.Payload))
 			for _, commands := range body.Batches {
 				commandCount += len(commands.Commands)

@@ -6,7 +6,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -24,13 +24,13 @@ const (
 type snapshotTransfer struct {
 	simulation                       *simulation
 	sender, receiver                 *engine
-	header                           *wire.PeerMessage
+	header                           *peerwire.PeerMessage
 	hasSenderEnded, hasReceiverEnded bool
 	// offeredAt is the time of the latest offer to the receiver's core, or 0 before the delivery.
 	offeredAt time.Duration
 }
 
-func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
+func (e *engine) SendSnapshot(peer string, header *peerwire.PeerMessage) {
 	s, destination := e.simulation, e.simulation.findHost(peer)
 	t := &snapshotTransfer{simulation: s, sender: e, header: header}
 	s.schedule(&e.tasks, s.minSnapshotTransferTime+snapshotTimeout, t.checkKeepalives)
@@ -136,7 +136,7 @@ func (t *snapshotTransfer) classifySnapshot(position state.Position) {
 }
 
 // recordWitness is called with each message that the core of e receives.
-func (e *engine) recordWitness(sender *host, message *wire.PeerMessage) {
+func (e *engine) recordWitness(sender *host, message *peerwire.PeerMessage) {
 	if e.witnessedAt == 0 && e.disk.divergedIndex != 0 && message.ChecksumReport.GetLastIndex() >= e.disk.divergedIndex &&
 		!sender.hasLostData && e.core.IsVoter(sender.disk.getRaftID()) {
 		e.witnessedAt = e.simulation.now

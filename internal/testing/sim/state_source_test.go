@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // The correct voter starts after the election. Its admission needs a commit, which needs the receiver's snapshot.
@@ -51,7 +51,7 @@ func (s *simulation) restartBeforeApply(primary, backup *host) {
 func (s *simulation) writeWithoutCommitNotice(primary, backup *host) (stopDropping func()) {
 	machine := primary.getEngine().machine
 	previousIndex := machine.Position().Index
-	stopDropping = s.dropMessages(func(message *wire.PeerMessage) bool {
+	stopDropping = s.dropMessages(func(message *peerwire.PeerMessage) bool {
 		return max(message.Heartbeat.GetCommit(), message.Raft.GetCommit()) > previousIndex
 	}, primary, backup)
 	s.sendOnce(primary, s.newPutRequest(filePaths[0]))
@@ -119,7 +119,7 @@ func TestDisputeEndsWhenThePeerContradictsAConfirmedState(t *testing.T) {
 	})
 }
 
-func isChecksumReport(message *wire.PeerMessage) bool { return message.ChecksumReport != nil }
+func isChecksumReport(message *peerwire.PeerMessage) bool { return message.ChecksumReport != nil }
 
 // The report of the diverged state arrives after its sender has been rolled back and admitted again.
 func TestDelayedChecksumReportDoesNotBlockASnapshot(t *testing.T) {

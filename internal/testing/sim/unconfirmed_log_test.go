@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
-func hasStateChecksum(message *wire.PeerMessage) bool {
+func hasStateChecksum(message *peerwire.PeerMessage) bool {
 	return message.ChecksumReport != nil || message.HeartbeatReply.GetApplied() != nil
 }
 

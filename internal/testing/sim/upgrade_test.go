@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -13,7 +14,7 @@ import (
 func TestEmptyReplicaRelaysRequestsOfTheCellsFormat(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		emptied := hosts[1]
-		s.dropMessages(func(message *wire.PeerMessage) bool { return message.Raft != nil }, nil, emptied)
+		s.dropMessages(func(message *peerwire.PeerMessage) bool { return message.Raft != nil }, nil, emptied)
 		emptied.restartOnEmptyDisk()
 		s.stopWhen("the replica follows the primary", func() bool {
 			return emptied.getEngine() != nil && emptied.getEngine().core.Primary() != ""
@@ -34,7 +35,7 @@ func TestNewCellStartsWithTheNewestFormat(t *testing.T) {
 
 func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
-		reportFormat4 := func(message *wire.PeerMessage) bool {
+		reportFormat4 := func(message *peerwire.PeerMessage) bool {
 			if message.Status != nil {
 				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
 			}
@@ -60,7 +61,7 @@ func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 
 func TestStatusNamesAMemberThatCannotReadTheCellsFormat(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
-		s.dropMessages(func(message *wire.PeerMessage) bool {
+		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if message.Status != nil {
 				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
 			}

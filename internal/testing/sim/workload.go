@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *simulation) startWorkload(thinkTime time.Duration) *workload {
 		lockDelayMs: drawElement[uint32](s.random, 0, 200, 1000),
 	}
 	if s.hasAccessRules {
-		w.caller = &wire.Caller{Principal: drawElement(s.random, principals[:]...)}
+		w.caller = &logwire.Caller{Principal: drawElement(s.random, principals[:]...)}
 	}
 	if s.drawBool(0.7) {
 		w.secret = []byte("session secret of " + w.name)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -21,7 +22,7 @@ func (w *workload) drawRuleChange() *wire.Request {
 
 // maybeChangeRules mostly gives the client the permissions that it lacks, so that most requests are permitted.
 func (w *workload) maybeChangeRules() {
-	s, operator := w.simulation, &wire.Caller{Principal: "operator", Operator: true}
+	s, operator := w.simulation, &logwire.Caller{Principal: "operator", Operator: true}
 	hasAllPermissions := s.model.rules.hasRule(w.caller, func(rule *wire.AclRule) bool {
 		return rule.Path == "/" && rule.Permissions&allOrdinaryPermissions == allOrdinaryPermissions
 	})

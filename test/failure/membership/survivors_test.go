@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/backup"
@@ -32,8 +33,8 @@ func appendUncommittedWrites(t *testing.T, primary *localcell.Replica, path stri
 	for index := range uint64(count) {
 		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path}}}
 		request := &wire.Request{Id: &wire.RequestId{Key: fmt.Sprint(index)}, Operation: &wire.Request_Transaction{Transaction: put}}
-		batch := &wire.CommandBatch{Commands: []*wire.Command{{Request: request}}}
-		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil), &wire.Entry{Batches: []*wire.CommandBatch{batch}})
+		batch := &logwire.CommandBatch{Commands: []*logwire.Command{{Request: request}}}
+		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil), &logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(log.LastIndex() + 1 + index), Data: data})
 	}
 	require.NoError(t, log.Append(nil, entries))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -185,7 +186,7 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 	}}}
 	output, err := machine.Apply([]state.Entry{{
 		Index: machine.Position().Index + 1, Term: machine.Position().Term,
-		Body: &wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{{Request: request}}}}},
+		Body: &logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}},
 	}}, 0)
 	require.NoError(t, err)
 	require.Len(t, output.Events, 1)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/protocol/apijson"

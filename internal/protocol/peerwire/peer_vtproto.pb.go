@@ -2,12 +2,14 @@
 // protoc-gen-go-vtproto version: v0.6.0
 // source: peer.proto
 
-package wire
+package peerwire
 
 import (
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	logwire "github.com/rookline/lockcell/internal/protocol/logwire"
+	clientwire "github.com/rookline/lockcell/internal/protocol/wire"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	unsafe "unsafe"
@@ -3172,7 +3174,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.RelayRequest == nil {
-				m.RelayRequest = &CommandBatch{}
+				m.RelayRequest = &logwire.CommandBatch{}
 			}
 			if err := m.RelayRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3418,7 +3420,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.MemberDirectory == nil {
-				m.MemberDirectory = &MemberDirectory{}
+				m.MemberDirectory = &clientwire.MemberDirectory{}
 			}
 			if err := m.MemberDirectory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4544,7 +4546,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				m.DiskPressure |= logwire.DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4953,7 +4955,7 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				m.DiskPressure |= logwire.DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6304,7 +6306,7 @@ func (m *TrafficExchange) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Request == nil {
-				m.Request = &GetTraffic{}
+				m.Request = &clientwire.GetTraffic{}
 			}
 			if err := m.Request.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6340,7 +6342,7 @@ func (m *TrafficExchange) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Report == nil {
-				m.Report = &Traffic{}
+				m.Report = &clientwire.Traffic{}
 			}
 			if err := m.Report.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6437,7 +6439,7 @@ func (m *Advertisement) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Member == nil {
-				m.Member = &MemberAddresses{}
+				m.Member = &clientwire.MemberAddresses{}
 			}
 			if err := m.Member.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6563,7 +6565,7 @@ func (m *RelayReply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Response == nil {
-				m.Response = &Response{}
+				m.Response = &clientwire.Response{}
 			}
 			if err := m.Response.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -8278,7 +8280,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.RelayRequest == nil {
-				m.RelayRequest = &CommandBatch{}
+				m.RelayRequest = &logwire.CommandBatch{}
 			}
 			if err := m.RelayRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -8524,7 +8526,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.MemberDirectory == nil {
-				m.MemberDirectory = &MemberDirectory{}
+				m.MemberDirectory = &clientwire.MemberDirectory{}
 			}
 			if err := m.MemberDirectory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -9644,7 +9646,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				m.DiskPressure |= logwire.DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10053,7 +10055,7 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				m.DiskPressure |= logwire.DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11408,7 +11410,7 @@ func (m *TrafficExchange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Request == nil {
-				m.Request = &GetTraffic{}
+				m.Request = &clientwire.GetTraffic{}
 			}
 			if err := m.Request.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11444,7 +11446,7 @@ func (m *TrafficExchange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Report == nil {
-				m.Report = &Traffic{}
+				m.Report = &clientwire.Traffic{}
 			}
 			if err := m.Report.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11541,7 +11543,7 @@ func (m *Advertisement) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Member == nil {
-				m.Member = &MemberAddresses{}
+				m.Member = &clientwire.MemberAddresses{}
 			}
 			if err := m.Member.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11667,7 +11669,7 @@ func (m *RelayReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Response == nil {
-				m.Response = &Response{}
+				m.Response = &clientwire.Response{}
 			}
 			if err := m.Response.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -1,6 +1,10 @@
-package wire
+package logwire
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // The numbers of the fields that hold the messages which an EntryDecoder reuses.
 const (
@@ -20,23 +24,24 @@ const (
 const maxReusedMessageCount = 2048
 
 // EntryDecoder decodes entries like UnmarshalVTUnsafe, but without allocations for transactions, acquires and
-// releases. It only supplies the messages: the generated code decodes their other fields. The zero value is ready for use.
+// releases. It only supplies the messages: the generated code decodes their other fields.
+// The zero value is ready for use.
 type EntryDecoder struct {
 	entry        Entry
 	batches      messageArena[CommandBatch]
 	commands     messageArena[reusedCommand]
-	transactions messageArena[reusedOperation[Request_Transaction, Transaction]]
-	acquires     messageArena[reusedOperation[Request_Acquire, Acquire]]
-	releases     messageArena[reusedOperation[Request_Release, Release]]
-	conditions   messageArena[Condition]
-	operations   messageArena[FileOperation]
+	transactions messageArena[reusedOperation[wire.Request_Transaction, wire.Transaction]]
+	acquires     messageArena[reusedOperation[wire.Request_Acquire, wire.Acquire]]
+	releases     messageArena[reusedOperation[wire.Request_Release, wire.Release]]
+	conditions   messageArena[wire.Condition]
+	operations   messageArena[wire.FileOperation]
 }
 
 type reusedCommand struct {
 	command Command
 	caller  Caller
-	request Request
-	id      RequestId
+	request wire.Request
+	id      wire.RequestId
 }
 
 type reusedOperation[Case, Operation any] struct {
@@ -74,7 +79,7 @@ func (d *EntryDecoder) Reset() {
 	}
 	for index := range transactions {
 		used := &transactions[index].operation
-		*used = Transaction{Conditions: truncateSlice(used.Conditions), Operations: truncateSlice(used.Operations)}
+		*used = wire.Transaction{Conditions: truncateSlice(used.Conditions), Operations: truncateSlice(used.Operations)}
 	}
 	clear(d.commands.reclaim())
 	clear(d.acquires.reclaim())
@@ -91,20 +96,26 @@ func truncateSlice[Message any](messages []*Message) []*Message {
 // Decode returns an entry that points into encoded, and is valid until the next Decode or Reset.
 func (d *EntryDecoder) Decode(encoded []byte) (*Entry, error) {
 	d.Reset()
-	return &d.entry, decodeFields(encoded, d.entry.UnmarshalVTUnsafe, func(number protowire.Number, content []byte) (bool, error) {
-		if number != entryBatchesField {
-			return false, nil
-		}
-		batch := d.batches.allocate()
-		d.entry.Batches = append(d.entry.Batches, batch)
-		return true, d.decodeBatch(batch, content)
-	})
+	return &d.entry, decodeFields(
+		encoded,
+		d.entry.UnmarshalVTUnsafe,
+		func(number protowire.Number, content []byte) (bool, error) {
+			if number != entryBatchesField {
+				return false, nil
+			}
+			batch := d.batches.allocate()
+			d.entry.Batches = append(d.entry.Batches, batch)
+			return true, d.decodeBatch(batch, content)
+		},
+	)
 }
 
 // decodeFields offers each length-delimited field of encoded to decodeMessage, and passes every other field, and
 // those that it declines, to mergeField.
 func decodeFields(
-	encoded []byte, mergeField func([]byte) error, decodeMessage func(protowire.Number, []byte) (isDecoded bool, err error),
+	encoded []byte,
+	mergeField func([]byte) error,
+	decodeMessage func(protowire.Number, []byte) (isDecoded bool, err error),
 ) (err error) {
 	for len(encoded) > 0 && err == nil {
 		number, wireType, tagLength := protowire.ConsumeTag(encoded)
@@ -140,60 +151,72 @@ func (d *EntryDecoder) decodeBatch(batch *CommandBatch, encoded []byte) error {
 }
 
 func (d *EntryDecoder) decodeCommand(reused *reusedCommand, encoded []byte) error {
-	return decodeFields(encoded, reused.command.UnmarshalVTUnsafe, func(number protowire.Number, content []byte) (bool, error) {
-		switch number {
-		case commandCallerField:
-			reused.command.Caller = &reused.caller
-			return true, reused.caller.UnmarshalVTUnsafe(content)
-		case commandRequestField:
-			reused.command.Request = &reused.request
-			return true, d.decodeRequest(reused, content)
-		default:
-			return false, nil
-		}
-	})
+	return decodeFields(
+		encoded,
+		reused.command.UnmarshalVTUnsafe,
+		func(number protowire.Number, content []byte) (bool, error) {
+			switch number {
+			case commandCallerField:
+				reused.command.Caller = &reused.caller
+				return true, reused.caller.UnmarshalVTUnsafe(content)
+			case commandRequestField:
+				reused.command.Request = &reused.request
+				return true, d.decodeRequest(reused, content)
+			default:
+				return false, nil
+			}
+		},
+	)
 }
 
 func (d *EntryDecoder) decodeRequest(reused *reusedCommand, encoded []byte) error {
 	request := &reused.request
-	return decodeFields(encoded, request.UnmarshalVTUnsafe, func(number protowire.Number, content []byte) (bool, error) {
-		switch {
-		case number == requestIDField:
-			request.Id = &reused.id
-			return true, reused.id.UnmarshalVTUnsafe(content)
-		case request.Operation != nil:
-			return false, nil
-		case number == requestAcquireField:
-			acquire := d.acquires.allocate()
-			request.Operation, acquire.oneofCase.Acquire = &acquire.oneofCase, &acquire.operation
-			return true, acquire.operation.UnmarshalVTUnsafe(content)
-		case number == requestReleaseField:
-			release := d.releases.allocate()
-			request.Operation, release.oneofCase.Release = &release.oneofCase, &release.operation
-			return true, release.operation.UnmarshalVTUnsafe(content)
-		case number == requestTransactionField:
-			transaction := d.transactions.allocate()
-			request.Operation, transaction.oneofCase.Transaction = &transaction.oneofCase, &transaction.operation
-			return true, d.decodeTransaction(&transaction.operation, content)
-		default:
-			return false, nil
-		}
-	})
+	return decodeFields(
+		encoded,
+		request.UnmarshalVTUnsafe,
+		func(number protowire.Number, content []byte) (bool, error) {
+			switch {
+			case number == requestIDField:
+				request.Id = &reused.id
+				return true, reused.id.UnmarshalVTUnsafe(content)
+			case request.Operation != nil:
+				return false, nil
+			case number == requestAcquireField:
+				acquire := d.acquires.allocate()
+				request.Operation, acquire.oneofCase.Acquire = &acquire.oneofCase, &acquire.operation
+				return true, acquire.operation.UnmarshalVTUnsafe(content)
+			case number == requestReleaseField:
+				release := d.releases.allocate()
+				request.Operation, release.oneofCase.Release = &release.oneofCase, &release.operation
+				return true, release.operation.UnmarshalVTUnsafe(content)
+			case number == requestTransactionField:
+				transaction := d.transactions.allocate()
+				request.Operation, transaction.oneofCase.Transaction = &transaction.oneofCase, &transaction.operation
+				return true, d.decodeTransaction(&transaction.operation, content)
+			default:
+				return false, nil
+			}
+		},
+	)
 }
 
-func (d *EntryDecoder) decodeTransaction(transaction *Transaction, encoded []byte) error {
-	return decodeFields(encoded, transaction.UnmarshalVTUnsafe, func(number protowire.Number, content []byte) (bool, error) {
-		switch number {
-		case transactionConditionsField:
-			condition := d.conditions.allocate()
-			transaction.Conditions = append(transaction.Conditions, condition)
-			return true, condition.UnmarshalVTUnsafe(content)
-		case transactionOperationsField:
-			operation := d.operations.allocate()
-			transaction.Operations = append(transaction.Operations, operation)
-			return true, operation.UnmarshalVTUnsafe(content)
-		default:
-			return false, nil
-		}
-	})
+func (d *EntryDecoder) decodeTransaction(transaction *wire.Transaction, encoded []byte) error {
+	return decodeFields(
+		encoded,
+		transaction.UnmarshalVTUnsafe,
+		func(number protowire.Number, content []byte) (bool, error) {
+			switch number {
+			case transactionConditionsField:
+				condition := d.conditions.allocate()
+				transaction.Conditions = append(transaction.Conditions, condition)
+				return true, condition.UnmarshalVTUnsafe(content)
+			case transactionOperationsField:
+				operation := d.operations.allocate()
+				transaction.Operations = append(transaction.Operations, operation)
+				return true, operation.UnmarshalVTUnsafe(content)
+			default:
+				return false, nil
+			}
+		},
+	)
 }

@@ -6,9 +6,10 @@
 // 	protoc        v3.21.12
 // source: log.proto
 
-package wire
+package logwire
 
 import (
+	wire "github.com/rookline/lockcell/internal/protocol/wire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -345,9 +346,9 @@ func (x *CommandBatch) GetCommands() []*Command {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches the result to the gateway's pending call.
-	Token         uint64   `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
-	Caller        *Caller  `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
-	Request       *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Token         uint64        `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Caller        *Caller       `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	Request       *wire.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,7 +397,7 @@ func (x *Command) GetCaller() *Caller {
 	return nil
 }
 
-func (x *Command) GetRequest() *Request {
+func (x *Command) GetRequest() *wire.Request {
 	if x != nil {
 		return x.Request
 	}
@@ -499,7 +500,7 @@ const file_log_proto_rawDesc = "" +
 	"\x12DISK_PRESSURE_NONE\x10\x00\x12\x1f\n" +
 	"\x1bDISK_PRESSURE_REFUSE_WRITES\x10\x01\x12!\n" +
 	"\x1dDISK_PRESSURE_REFUSE_ACQUIRES\x10\x02\x12\x1f\n" +
-	"\x1bDISK_PRESSURE_REFUSE_GROWTH\x10\x03B5Z3github.com/rookline/lockcell/internal/protocol/wireb\x06proto3"
+	"\x1bDISK_PRESSURE_REFUSE_GROWTH\x10\x03B8Z6github.com/rookline/lockcell/internal/protocol/logwireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -522,7 +523,7 @@ var file_log_proto_goTypes = []any{
 	(*CommandBatch)(nil), // 3: lockcell.v1.CommandBatch
 	(*Command)(nil),      // 4: lockcell.v1.Command
 	(*Caller)(nil),       // 5: lockcell.v1.Caller
-	(*Request)(nil),      // 6: lockcell.v1.Request
+	(*wire.Request)(nil), // 6: lockcell.v1.Request
 }
 var file_log_proto_depIdxs = []int32{
 	3, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
@@ -543,7 +544,6 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
-	file_client_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -6,9 +6,11 @@
 // 	protoc        v3.21.12
 // source: peer.proto
 
-package wire
+package peerwire
 
 import (
+	logwire "github.com/rookline/lockcell/internal/protocol/logwire"
+	wire "github.com/rookline/lockcell/internal/protocol/wire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -149,13 +151,13 @@ type PeerMessage struct {
 	// Asks the coordinator to form the cell.
 	Initialize *Genesis `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// From a gateway to the primary.
-	CommandBatch       []byte         `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
-	CommandsDeferrable bool           `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
-	RelayRequest       *CommandBatch  `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
-	Advertisement      *Advertisement `protobuf:"bytes,70,opt,name=advertisement,proto3" json:"advertisement,omitempty"`
+	CommandBatch       []byte                `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
+	CommandsDeferrable bool                  `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
+	RelayRequest       *logwire.CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
+	Advertisement      *Advertisement        `protobuf:"bytes,70,opt,name=advertisement,proto3" json:"advertisement,omitempty"`
 	// From the primary to a gateway.
-	RelayReply      *RelayReply      `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
-	MemberDirectory *MemberDirectory `protobuf:"bytes,71,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
+	RelayReply      *RelayReply           `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
+	MemberDirectory *wire.MemberDirectory `protobuf:"bytes,71,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
 	// Between any two replicas.
 	ReadIndexRequest *ReadIndex       `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
 	ReadIndexReply   *ReadIndex       `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
@@ -265,7 +267,7 @@ func (x *PeerMessage) GetCommandsDeferrable() bool {
 	return false
 }
 
-func (x *PeerMessage) GetRelayRequest() *CommandBatch {
+func (x *PeerMessage) GetRelayRequest() *logwire.CommandBatch {
 	if x != nil {
 		return x.RelayRequest
 	}
@@ -286,7 +288,7 @@ func (x *PeerMessage) GetRelayReply() *RelayReply {
 	return nil
 }
 
-func (x *PeerMessage) GetMemberDirectory() *MemberDirectory {
+func (x *PeerMessage) GetMemberDirectory() *wire.MemberDirectory {
 	if x != nil {
 		return x.MemberDirectory
 	}
@@ -744,7 +746,7 @@ type Heartbeat struct {
 	// The receiver, whose stored state is damaged, may set its data aside.
 	PermitsDiscard bool `protobuf:"varint,43,opt,name=permits_discard,json=permitsDiscard,proto3" json:"permits_discard,omitempty"`
 	// As in the primary's next Entry.
-	DiskPressure  DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	DiskPressure  logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,11 +935,11 @@ func (x *Heartbeat) GetPermitsDiscard() bool {
 	return false
 }
 
-func (x *Heartbeat) GetDiskPressure() DiskPressure {
+func (x *Heartbeat) GetDiskPressure() logwire.DiskPressure {
 	if x != nil {
 		return x.DiskPressure
 	}
-	return DiskPressure_DISK_PRESSURE_NONE
+	return logwire.DiskPressure(0)
 }
 
 type HeartbeatReply struct {
@@ -956,8 +958,8 @@ type HeartbeatReply struct {
 	// The sender's stored state is damaged.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The newest state format that the sender supports. 0 stands for 3.
-	SupportedStateFormat uint32       `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
-	DiskPressure         DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	SupportedStateFormat uint32               `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
+	DiskPressure         logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1062,11 +1064,11 @@ func (x *HeartbeatReply) GetSupportedStateFormat() uint32 {
 	return 0
 }
 
-func (x *HeartbeatReply) GetDiskPressure() DiskPressure {
+func (x *HeartbeatReply) GetDiskPressure() logwire.DiskPressure {
 	if x != nil {
 		return x.DiskPressure
 	}
-	return DiskPressure_DISK_PRESSURE_NONE
+	return logwire.DiskPressure(0)
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -1608,8 +1610,8 @@ func (x *ReadIndex) GetLeased() bool {
 type TrafficExchange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request *GetTraffic            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Report  *Traffic               `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Request *wire.GetTraffic       `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Report  *wire.Traffic          `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// Replaces PeerMessage.cell_id, which stays 0. The previous release would otherwise take the message for one of
 	// consensus, and forget the sender's Raft ID.
 	CellId        uint64 `protobuf:"fixed64,4,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -1654,14 +1656,14 @@ func (x *TrafficExchange) GetId() uint64 {
 	return 0
 }
 
-func (x *TrafficExchange) GetRequest() *GetTraffic {
+func (x *TrafficExchange) GetRequest() *wire.GetTraffic {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *TrafficExchange) GetReport() *Traffic {
+func (x *TrafficExchange) GetReport() *wire.Traffic {
 	if x != nil {
 		return x.Report
 	}
@@ -1678,7 +1680,7 @@ func (x *TrafficExchange) GetCellId() uint64 {
 // Advertisement tells the primary where a member serves clients.
 type Advertisement struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Member *MemberAddresses       `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Member *wire.MemberAddresses  `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// That of the sender's MemberDirectory. The primary answers with its own if that differs.
 	DirectoryChecksum uint64 `protobuf:"fixed64,2,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1715,7 +1717,7 @@ func (*Advertisement) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Advertisement) GetMember() *MemberAddresses {
+func (x *Advertisement) GetMember() *wire.MemberAddresses {
 	if x != nil {
 		return x.Member
 	}
@@ -1733,7 +1735,7 @@ type RelayReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GatewayNonce  uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
 	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Response      *Response              `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	Response      *wire.Response         `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,7 +1784,7 @@ func (x *RelayReply) GetToken() uint64 {
 	return 0
 }
 
-func (x *RelayReply) GetResponse() *Response {
+func (x *RelayReply) GetResponse() *wire.Response {
 	if x != nil {
 		return x.Response
 	}
@@ -2642,7 +2644,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x13PHASE_UNINITIALIZED\x10\x00\x12\x14\n" +
 	"\x10PHASE_RECOVERING\x10\x01\x12\x12\n" +
 	"\x0ePHASE_ADMITTED\x10\x02\x12\x13\n" +
-	"\x0fPHASE_CAUGHT_UP\x10\x03B5Z3github.com/rookline/lockcell/internal/protocol/wireb\x06proto3"
+	"\x0fPHASE_CAUGHT_UP\x10\x03B9Z7github.com/rookline/lockcell/internal/protocol/peerwireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -2659,38 +2661,38 @@ func file_peer_proto_rawDescGZIP() []byte {
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peer_proto_goTypes = []any{
-	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
-	(Phase)(0),              // 1: lockcell.v1.Phase
-	(*PeerMessage)(nil),     // 2: lockcell.v1.PeerMessage
-	(*RaftMessage)(nil),     // 3: lockcell.v1.RaftMessage
-	(*Fence)(nil),           // 4: lockcell.v1.Fence
-	(*ColdStart)(nil),       // 5: lockcell.v1.ColdStart
-	(*LogPosition)(nil),     // 6: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),       // 7: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),       // 8: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),  // 9: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),  // 10: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),   // 11: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),      // 12: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),       // 13: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil), // 14: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),   // 15: lockcell.v1.Advertisement
-	(*RelayReply)(nil),      // 16: lockcell.v1.RelayReply
-	(*Admission)(nil),       // 17: lockcell.v1.Admission
-	(*PeerHello)(nil),       // 18: lockcell.v1.PeerHello
-	(*Member)(nil),          // 19: lockcell.v1.Member
-	(*Membership)(nil),      // 20: lockcell.v1.Membership
-	(*Configuration)(nil),   // 21: lockcell.v1.Configuration
-	(*Genesis)(nil),         // 22: lockcell.v1.Genesis
-	(*Identity)(nil),        // 23: lockcell.v1.Identity
-	(*Dispute)(nil),         // 24: lockcell.v1.Dispute
-	(*CommandBatch)(nil),    // 25: lockcell.v1.CommandBatch
-	(*MemberDirectory)(nil), // 26: lockcell.v1.MemberDirectory
-	(DiskPressure)(0),       // 27: lockcell.v1.DiskPressure
-	(*GetTraffic)(nil),      // 28: lockcell.v1.GetTraffic
-	(*Traffic)(nil),         // 29: lockcell.v1.Traffic
-	(*MemberAddresses)(nil), // 30: lockcell.v1.MemberAddresses
-	(*Response)(nil),        // 31: lockcell.v1.Response
+	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
+	(Phase)(0),                   // 1: lockcell.v1.Phase
+	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
+	(*RaftMessage)(nil),          // 3: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 4: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 5: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 6: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 7: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 8: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 9: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 10: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 11: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 12: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 13: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 14: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 15: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 16: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 17: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 18: lockcell.v1.PeerHello
+	(*Member)(nil),               // 19: lockcell.v1.Member
+	(*Membership)(nil),           // 20: lockcell.v1.Membership
+	(*Configuration)(nil),        // 21: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 22: lockcell.v1.Genesis
+	(*Identity)(nil),             // 23: lockcell.v1.Identity
+	(*Dispute)(nil),              // 24: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 25: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 26: lockcell.v1.MemberDirectory
+	(logwire.DiskPressure)(0),    // 27: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 28: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 29: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 30: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 31: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
@@ -2746,8 +2748,6 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_client_proto_init()
-	file_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
