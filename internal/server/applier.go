@@ -3,22 +3,22 @@ package server
 import (
 	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/base/mailbox"
-	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/server/latency"
 )
 
 // applier applies committed entries as a task of the loop, and installs snapshots on a goroutine of its own.
 type applier struct {
-	inbox mailbox.Mailbox[*consensus.ApplyBatch]
+	inbox mailbox.Mailbox[*logwire.CommittedBatch]
 	task  handoff.Task
 	// semaphore is full while the engine's machine is being changed, and after the engine has stopped.
 	semaphore chan struct{}
 }
 
 // Apply implements node.Workers.
-func (e *engine) Apply(batches []*consensus.ApplyBatch) {
+func (e *engine) Apply(batches []*logwire.CommittedBatch) {
 	e.applier.inbox.PutWithoutWakeup(batches...)
 	e.server.scheduler.Start(&e.applier.task)
 }

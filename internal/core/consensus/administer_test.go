@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
@@ -44,7 +45,7 @@ func (r *lockstepReplica) Persist(message *raftpb.Message) {
 	r.inbox = append(r.inbox, func() { r.FinishPersist([]*raftpb.Message{message}) })
 }
 
-func (r *lockstepReplica) Apply(batch *ApplyBatch) {
+func (r *lockstepReplica) Apply(batch *logwire.CommittedBatch) {
 	r.inbox = append(r.inbox, func() { r.FinishApply(batch) })
 }
 

@@ -21,7 +21,7 @@ const (
 // AppendPayloadHeader starts the data of an entry for Node.Propose.
 func AppendPayloadHeader(buffer []byte) []byte { return append(buffer, entryKindPayload) }
 
-// GetPayload returns CommittedEntry.Payload for entry.
+// GetPayload returns logwire.CommittedEntry.Payload for entry.
 func GetPayload(entry *raftpb.Entry) []byte {
 	if payload := getEntryData(entry, entryKindPayload); payload != nil {
 		return payload

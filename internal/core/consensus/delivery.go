@@ -6,19 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
-
-// CommittedEntry is one log entry for the state machine.
-type CommittedEntry struct {
-	Index, Term uint64
-	// Payload is what Node.Propose was given after the header; nil in entries of the consensus layer.
-	Payload []byte
-	// Configuration, if not nil, must be stored with the entry's effects as StoredState.Configuration.
-	Configuration []byte
-}
-
-// ApplyBatch holds consecutive committed entries.
-type ApplyBatch struct{ Entries []CommittedEntry }
 
 // delivery passes committed entries to the state machine. The library offers an entry only once the local log has
 // synced it, which would add this disk's slowest syncs to the latency of every request. A majority has a committed
@@ -75,12 +64,12 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 	if n.progress.deliveredIndex == n.progress.appliedIndex {
 		n.progress.applyProgressAt = n.awake
 	}
-	batch := &ApplyBatch{Entries: make([]CommittedEntry, len(entries))}
+	batch := &logwire.CommittedBatch{Entries: make([]logwire.CommittedEntry, len(entries))}
 	for i, entry := range entries {
 		if expected := n.progress.deliveredIndex + 1 + uint64(i); entry.GetIndex() != expected {
 			invariant.Fail("the delivered entry has index %d, expected %d", entry.GetIndex(), expected)
 		}
-		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
+		committed := logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			committed.Configuration = n.applyConfigurationChange(entry)
 		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
@@ -112,7 +101,7 @@ func (n *Node) recordDelivery(position logPosition) {
 }
 
 // FinishApply reports that a batch from Effects.Apply is applied.
-func (n *Node) FinishApply(batch *ApplyBatch) {
+func (n *Node) FinishApply(batch *logwire.CommittedBatch) {
 	n.progress.appliedIndex = max(n.progress.appliedIndex, batch.Entries[len(batch.Entries)-1].Index)
 	n.progress.applyProgressAt = n.awake
 	n.completeOffers()

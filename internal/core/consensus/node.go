@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
@@ -34,7 +35,7 @@ type Effects interface {
 	// Its Context, if not nil, is the new vote metadata of the log.
 	Persist(message *raftpb.Message)
 	// Apply queues committed entries. The caller completes them in order, with Node.FinishApply.
-	Apply(batch *ApplyBatch)
+	Apply(batch *logwire.CommittedBatch)
 	// ReadLog reads entries from the disk, then calls Node.FinishLogRead.
 	ReadLog(request LogRead)
 	// SendSnapshot streams header and the current state to peer, then calls Node.FinishSnapshot.

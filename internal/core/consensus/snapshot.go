@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -55,7 +56,7 @@ func (n *Node) IsCommittedAtPrimary(index uint64) bool {
 // StepSnapshot offers received state, whose last applied entry and stored configuration are in last,
 // as a snapshot from the current primary. If it returns true, a message with the snapshot has been
 // passed to Effects.Persist, which must install that state. Otherwise the caller discards it.
-func (n *Node) StepSnapshot(last CommittedEntry) bool {
+func (n *Node) StepSnapshot(last logwire.CommittedEntry) bool {
 	decoded, err := decodeConfiguration(last.Configuration)
 	if err != nil || !n.IsCommittedAtPrimary(last.Index) || slices.ContainsFunc(decoded.incarnations, n.detectSupersession) {
 		return false

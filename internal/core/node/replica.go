@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -17,7 +18,7 @@ type Workers interface {
 	// Persist takes the log writes of one round. The log writer passes them to replica.Persist in order, and reports Persisted.
 	Persist(messages []*raftpb.Message)
 	// Apply takes the committed entries of one round. The applier passes them to replica.ApplyBatches in order, and reports Applied.
-	Apply(batches []*consensus.ApplyBatch)
+	Apply(batches []*logwire.CommittedBatch)
 	// ReadLog, SendSnapshot, RequestScrub and SaveIdentity have the contracts of replica.Effects.
 	ReadLog(request consensus.LogRead)
 	SendSnapshot(peer string, header *peerwire.PeerMessage)
@@ -37,7 +38,7 @@ type Replica struct {
 	initialPeers map[string]string
 
 	logWrites    []*raftpb.Message
-	applyBatches []*consensus.ApplyBatch
+	applyBatches []*logwire.CommittedBatch
 }
 
 // Open starts a replica on disk, and returns the input that attaches it to a Node. It blocks, so it runs outside the rounds.
@@ -108,7 +109,7 @@ func (p Persisted) applyTo(n *Node) {
 // Applied completes one or more calls of Workers.Apply.
 type Applied struct {
 	Replica *Replica
-	Batches []*consensus.ApplyBatch
+	Batches []*logwire.CommittedBatch
 	Output  *state.Output
 }
 
@@ -141,7 +142,7 @@ func (e coreEffects) Send(peer string, message *peerwire.PeerMessage) { e.node.s
 func (e coreEffects) SetView(view router.View)                        { e.node.setView(view) }
 func (e coreEffects) Publish(publication replica.Publication)         { e.node.publish(publication) }
 func (e coreEffects) Persist(message *raftpb.Message)                 { e.logWrites = append(e.logWrites, message) }
-func (e coreEffects) Apply(batch *consensus.ApplyBatch) {
+func (e coreEffects) Apply(batch *logwire.CommittedBatch) {
 	e.applyBatches = append(e.applyBatches, batch)
 }
 

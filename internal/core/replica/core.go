@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
@@ -132,7 +133,7 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 }
 
 // FinishApply reports the result of ApplyBatches.
-func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output) {
+func (c *Core) FinishApply(batches []*logwire.CommittedBatch, output *state.Output) {
 	if next := output.Position; next.Index <= c.position.Index || next.Revision < c.position.Revision || next.LeaseClock < c.position.LeaseClock {
 		invariant.Fail("index %d, revision %d and lease clock %v follow %d, %d and %v",
 			next.Index, next.Revision, next.LeaseClock, c.position.Index, c.position.Revision, c.position.LeaseClock)

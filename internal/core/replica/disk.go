@@ -233,7 +233,7 @@ func persistSnapshot(log raftlog.Log, message *raftpb.Message, installSnapshot f
 }
 
 // ApplyBatches applies batches from Effects.Apply. The output has the results for the router with gatewayNonce.
-func ApplyBatches(machine *state.Machine, batches []*consensus.ApplyBatch, gatewayNonce uint64) (*state.Output, error) {
+func ApplyBatches(machine *state.Machine, batches []*logwire.CommittedBatch, gatewayNonce uint64) (*state.Output, error) {
 	var entries []state.Entry
 	for _, batch := range batches {
 		for _, committed := range batch.Entries {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -34,11 +35,11 @@ func ReplayLog(store kv.Store, source Disk, lastIndex uint64) error {
 		if err != nil {
 			return fmt.Errorf("read the log after index %d: %w", machine.Position().Index, err)
 		}
-		batch := &consensus.ApplyBatch{}
+		batch := &logwire.CommittedBatch{}
 		for _, entry := range entries {
-			batch.Entries = append(batch.Entries, consensus.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: consensus.GetPayload(entry)})
+			batch.Entries = append(batch.Entries, logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: consensus.GetPayload(entry)})
 		}
-		if _, err := ApplyBatches(machine, []*consensus.ApplyBatch{batch}, 0); err != nil {
+		if _, err := ApplyBatches(machine, []*logwire.CommittedBatch{batch}, 0); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -119,7 +120,7 @@ func (c *Core) OfferSnapshot(position state.Position) SnapshotDecision {
 		return SnapshotRefused
 	case !isCommitted, !isConfirmed && !lacksWitness:
 		return SnapshotDeferred
-	case c.StepSnapshot(consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}):
+	case c.StepSnapshot(logwire.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}):
 		return SnapshotAccepted
 	default:
 		return SnapshotRefused

@@ -38,7 +38,7 @@ type engine struct {
 	latestIdentity []byte
 
 	machine    *state.Machine
-	applyInbox []*consensus.ApplyBatch
+	applyInbox []*logwire.CommittedBatch
 	// divergesNext makes the applier apply the next entry incorrectly.
 	divergesNext bool
 	// witnessedAt is when a correct voter first reported the checksum of an entry that e applied incorrectly.
@@ -160,7 +160,7 @@ func (e *engine) wakeLogWriter() {
 	})
 }
 
-func (e *engine) Apply(batches []*consensus.ApplyBatch) {
+func (e *engine) Apply(batches []*logwire.CommittedBatch) {
 	for _, batch := range batches {
 		e.simulation.log.checkDelivery(e, batch.Entries)
 	}
@@ -191,7 +191,7 @@ func (e *engine) applyQueued() {
 }
 
 // corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.
-func (e *engine) corruptEntry(entry *consensus.CommittedEntry) {
+func (e *engine) corruptEntry(entry *logwire.CommittedEntry) {
 	body := &logwire.Entry{}
 	e.simulation.requireNoError(body.UnmarshalVT(entry.Payload))
 	body.ClockAdvanceNs += int64(1 + slices.Index(e.simulation.hosts, e.host))

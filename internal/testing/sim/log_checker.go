@@ -25,7 +25,7 @@ const (
 
 // committedEntry is an entry as the first replica delivered it.
 type committedEntry struct {
-	consensus.CommittedEntry
+	logwire.CommittedEntry
 	// deliveryTerm is that replica's term, an upper bound of the term in which the entry committed.
 	deliveryTerm uint64
 	checksum     uint64
@@ -112,7 +112,7 @@ func (c *logChecker) initialize(founder *disk) {
 	bounds := c.simulation.bounds
 	bounds.AnswersClosesAtOnce = true
 	c.reference.SetSimulationBounds(bounds)
-	c.appendEntry(consensus.CommittedEntry{
+	c.appendEntry(logwire.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
 		Payload: wire.AppendMessage(nil, &logwire.Entry{Initialize: &logwire.Initialize{Floor: genesis.Floor, StateFormat: genesis.StateFormat}}),
 	}, 1)
@@ -141,7 +141,7 @@ func (c *logChecker) checkPrimary(e *engine) {
 }
 
 // checkDelivery is called with the entries that e considers committed.
-func (c *logChecker) checkDelivery(e *engine, entries []consensus.CommittedEntry) {
+func (c *logChecker) checkDelivery(e *engine, entries []logwire.CommittedEntry) {
 	c.checkCell(e)
 	for _, entry := range entries {
 		if lastIndex := c.getLastIndex(); entry.Index == lastIndex+1 {
@@ -160,7 +160,7 @@ func (c *logChecker) checkDelivery(e *engine, entries []consensus.CommittedEntry
 	}
 }
 
-func (c *logChecker) checkDurability(entry consensus.CommittedEntry) {
+func (c *logChecker) checkDurability(entry logwire.CommittedEntry) {
 	isOnDisk := func(d *disk) bool { return containsEntry(d.log.CloneDurable(), entry.Index, entry.Term) }
 	hasSynced := func(h *host) bool { return isOnDisk(h.disk) || slices.ContainsFunc(h.lostDisks, isOnDisk) }
 	if !slices.ContainsFunc(c.getRecentMemberships(), func(membership *peerwire.Membership) bool {
@@ -170,7 +170,7 @@ func (c *logChecker) checkDurability(entry consensus.CommittedEntry) {
 	}
 }
 
-func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTerm uint64) {
+func (c *logChecker) appendEntry(committed logwire.CommittedEntry, deliveryTerm uint64) {
 	s := c.simulation
 	entry := state.Entry{Index: committed.Index, Term: committed.Term, Metadata: committed.Configuration}
 	if committed.Payload != nil {

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
@@ -22,7 +21,7 @@ func (p *process) finishAfterWork(worker *serialWorker, requestCount int, done f
 }
 
 // countTimedCommands returns 0 if commands take no time.
-func (s *simulation) countTimedCommands(batches []*consensus.ApplyBatch) (commandCount int) {
+func (s *simulation) countTimedCommands(batches []*logwire.CommittedBatch) (commandCount int) {
 	if s.requestTime == 0 {
 		return 0
 	}
