@@ -30,8 +30,8 @@ const (
 const (
 	initialFloor  = 1000
 	restoredFloor = 1_000_000
-	// restoredRevision is the first one in the transcript of each backup.
-	restoredRevision = 1_000_007
+	// restoreRevisionCount is the number of revisions that the restore of each backup file issues above its floor.
+	restoreRevisionCount = 7
 )
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, releaseDirectory string)) {
@@ -134,10 +134,9 @@ func TestReleasedBackupRestores(t *testing.T) {
 		startTime, replica := time.Now(), restoreBackup(t, releaseDirectory)
 		status, err := replica.GetStatus(t.Context())
 		require.NoError(t, err)
-		// The transcripts are of releases that restored at the floor, even if that was below the time.
-		shift := status.Revision - restoredRevision
-		require.WithinRange(t, time.UnixMicro(int64(restoredFloor+shift)), startTime, time.Now())
-		requireShiftedTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), replica, shift)
+		floor := status.Revision - restoreRevisionCount
+		require.WithinRange(t, time.UnixMicro(int64(floor)), startTime, time.Now())
+		requireRestoredTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), replica, floor)
 	})
 }
 

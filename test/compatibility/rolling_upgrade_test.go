@@ -20,7 +20,7 @@ import (
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
-var previousBinary = flag.String("previous-binary", "", "a binary of the release that -run selects; by default it is built from the Git history")
+var previousBinary = flag.String("previous-binary", "", "a binary of the previous release; by default it is built from the Git history")
 
 func buildPreviousRelease(t *testing.T, previousRelease string) string {
 	t.Helper()
@@ -102,13 +102,7 @@ func (u *rollingUpgrade) requirePendingUpgrade(upgraded *localcell.Replica) {
 }
 
 func TestRollingUpgradeFailsNoOperation(t *testing.T) {
-	for release, format := range map[string]uint32{"1753e31": wire.CommonStateFormat, "3a6293b": wire.StateFormat4} {
-		t.Run(release, func(t *testing.T) { runRollingUpgrade(t, buildPreviousRelease(t, release), format) })
-	}
-}
-
-func runRollingUpgrade(t *testing.T, previousExecutable string, previousFormat uint32) {
-	t.Helper()
+	previousExecutable := buildPreviousRelease(t, "65b3af6")
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable})
 	u := &rollingUpgrade{
 		Cell: cell, t: t, previousExecutable: previousExecutable,
@@ -121,7 +115,7 @@ func runRollingUpgrade(t *testing.T, previousExecutable string, previousFormat u
 	}
 
 	for index, replica := range cell.Replicas {
-		require.NoError(t, checkStateFormat(t, u.user, previousFormat))
+		require.NoError(t, checkStateFormat(t, u.user, wire.StateFormat5))
 		u.restartReplica(replica, func() { replica.Executable = celltest.GetBinary(t) })
 		if index == 0 {
 			u.sendSnapshot(cell.Replicas[1], replica)

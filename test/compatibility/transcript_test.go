@@ -61,31 +61,48 @@ func writeTranscript(t *testing.T, path string, replica *localcell.Replica, requ
 	require.NoError(t, os.WriteFile(path, transcript.Bytes(), 0o600))
 }
 
-// requireTranscript requires that replica responds as recorded by writeTranscript.
-func requireTranscript(t *testing.T, path string, replica *localcell.Replica) {
+// readTranscript returns the requests and the responses that writeTranscript has stored.
+func readTranscript(t *testing.T, path string) (requests []*wire.Request, responses []*wire.Response) {
 	t.Helper()
-	requireShiftedTranscript(t, path, replica, 0)
-}
-
-var numberPattern = regexp.MustCompile(`"\d+"`)
-
-// requireShiftedTranscript expects every counter that the cell has issued since its restore to be higher by shift.
-func requireShiftedTranscript(t *testing.T, path string, replica *localcell.Replica, shift uint64) {
-	t.Helper()
-	addShift := func(quoted string) string {
-		if number, _ := strconv.ParseUint(strings.Trim(quoted, `"`), 10, 64); number > restoredFloor && number < restoredFloor+1000 {
-			return fmt.Sprintf(`"%d"`, number+shift)
-		}
-		return quoted
-	}
 	transcript, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NotEmpty(t, transcript)
 	for lines := range slices.Chunk(slices.Collect(bytes.Lines(transcript)), 2) {
-		request, expected := &wire.Request{}, &wire.Response{}
+		request, response := &wire.Request{}, &wire.Response{}
 		require.NoError(t, protojson.Unmarshal(lines[0], request))
-		require.NoError(t, protojson.Unmarshal(lines[1], expected))
-		shifted := numberPattern.ReplaceAllStringFunc(protojson.Format(expected), addShift)
-		require.Equal(t, shifted, protojson.Format(sendRequest(t, replica, request)), "request %s", lines[0])
+		require.NoError(t, protojson.Unmarshal(lines[1], response))
+		requests, responses = append(requests, request), append(responses, response)
+	}
+	return requests, responses
+}
+
+// requireTranscript requires that replica responds as recorded by writeTranscript.
+func requireTranscript(t *testing.T, path string, replica *localcell.Replica) {
+	t.Helper()
+	requests, responses := readTranscript(t, path)
+	for index, request := range requests {
+		actual := protojson.Format(sendRequest(t, replica, request))
+		require.Equal(t, protojson.Format(responses[index]), actual, "request %v", request)
+	}
+}
+
+var numberPattern = regexp.MustCompile(`"\d+"`)
+
+// requireRestoredTranscript is like requireTranscript for a cell whose counters have restarted at floor. The recorded
+// cell had another floor, because that depends on the release and on the time of the restore.
+func requireRestoredTranscript(t *testing.T, path string, replica *localcell.Replica, floor uint64) {
+	t.Helper()
+	requests, responses := readTranscript(t, path)
+	recordedFloor := responses[0].Revision - restoreRevisionCount
+	replaceFloor := func(quoted string) string {
+		number, _ := strconv.ParseUint(strings.Trim(quoted, `"`), 10, 64)
+		if number > recordedFloor && number < recordedFloor+1000 {
+			return fmt.Sprintf(`"%d"`, number-recordedFloor+floor)
+		}
+		return quoted
+	}
+	for index, request := range requests {
+		expected := numberPattern.ReplaceAllStringFunc(protojson.Format(responses[index]), replaceFloor)
+		require.Equal(t, expected, protojson.Format(sendRequest(t, replica, request)), "request %v", request)
 	}
 }

@@ -37,7 +37,11 @@ type header struct {
 	format3Fields
 	format4Fields
 	format5Fields
+	format6Fields
 }
+
+// format6Fields is zero before the upgrade to format 6.
+type format6Fields struct{}
 
 // format5Fields is zero before the upgrade to format 5.
 type format5Fields struct {
@@ -103,7 +107,8 @@ func (h *header) updateChecksum(effectHash uint64) {
 
 // getStoredFields returns pointers to the groups of fields that h.Format has.
 func (h *header) getStoredFields() []any {
-	return []any{&h.format2Fields, &h.format3Fields, &h.format4Fields, &h.format5Fields}[:h.Format-oldestFormatVersion+1]
+	groups := []any{&h.format2Fields, &h.format3Fields, &h.format4Fields, &h.format5Fields, &h.format6Fields}
+	return groups[:h.Format-oldestFormatVersion+1]
 }
 
 func appendHeader(buffer []byte, h *header, metadata []byte) []byte {

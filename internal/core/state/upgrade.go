@@ -42,7 +42,7 @@ func (m *Machine) upgradeFormat(version uint32) {
 	case version > FormatVersion:
 		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
 	default:
-		if version >= wire.StateFormat5 && m.timeUnixUs > 0 {
+		if !m.hasFormat5() && version >= wire.StateFormat5 && m.timeUnixUs > 0 {
 			m.header.raiseCounterOffset(0, uint64(m.timeUnixUs))
 		}
 		m.header.Format = version

@@ -7,8 +7,9 @@ const (
 	CommonStateFormat = 3
 	StateFormat4      = 4
 	StateFormat5      = 5
+	StateFormat6      = 6
 	// StateFormatVersion is the newest format that this program supports.
-	StateFormatVersion = StateFormat5
+	StateFormatVersion = StateFormat6
 )
 
 // format4Predicates has one function for each feature of format 4, which reports whether a request uses it.

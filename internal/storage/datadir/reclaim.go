@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -49,7 +50,7 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 	}
 	if stored.Version != pebbleFormatVersion {
 		err := raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
-		if err != nil || stored.Version != FormatVersion {
+		if err != nil || stored.Version < wire.StateFormat5 {
 			return err
 		}
 		return d.reclaimGarbage(stored.StateName)

@@ -53,7 +53,7 @@ func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 			s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
 			s.runFor(200 * time.Microsecond)
 		}
-		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format == wire.StateFormat5 })
+		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format >= wire.StateFormat5 })
 		s.runFor(time.Second)
 		s.requireTrue(removed.machine.Position().Format < wire.StateFormat5, "the removed voter applies no upgrade")
 	})
