@@ -41,25 +41,28 @@ type Run struct {
 	// Errors says why the script did not complete. Any error makes the run inconclusive.
 	Errors []string `json:"errors,omitempty"`
 
-	Replicas     []string         `json:"replicas"`
-	Gateways     []string         `json:"gateways,omitempty"` // the gateway-only members, which are not in Replicas
-	Files        []File           `json:"files"`
-	Faults       []Fault          `json:"faults,omitempty"`
-	WorkerFaults []WorkerFault    `json:"worker_faults,omitempty"` // only those that no history file records
-	Primaries    []PrimaryChange  `json:"primaries,omitempty"`     // in order, the first primary included
-	Restarts     []Restart        `json:"restarts,omitempty"`
-	Additions    []Addition       `json:"additions,omitempty"`
-	PinnedTasks  []PinnedTask     `json:"pinned_tasks,omitempty"`
-	Timers       []Timer          `json:"timers,omitempty"`
-	Samples      []ResourceSample `json:"samples,omitempty"`
-	FinalStates  []ReplicaState   `json:"final_states,omitempty"`
-	Expectations []Expectation    `json:"expectations,omitempty"`
+	Replicas     []string          `json:"replicas"`
+	Gateways     []string          `json:"gateways,omitempty"` // the gateway-only members, which are not in Replicas
+	Zones        []string          `json:"zones,omitempty"`
+	ZoneByMember map[string]string `json:"zone_by_member,omitempty"`
+	Files        []File            `json:"files"`
+	Faults       []Fault           `json:"faults,omitempty"`
+	WorkerFaults []WorkerFault     `json:"worker_faults,omitempty"` // only those that no history file records
+	Primaries    []PrimaryChange   `json:"primaries,omitempty"`     // in order, the first primary included
+	Restarts     []Restart         `json:"restarts,omitempty"`
+	Additions    []Addition        `json:"additions,omitempty"`
+	PinnedTasks  []PinnedTask      `json:"pinned_tasks,omitempty"`
+	Timers       []Timer           `json:"timers,omitempty"`
+	Samples      []ResourceSample  `json:"samples,omitempty"`
+	FinalStates  []ReplicaState    `json:"final_states,omitempty"`
+	Expectations []Expectation     `json:"expectations,omitempty"`
 }
 
 // File is a history file that the run must have. List it when its process starts.
 type File struct {
 	Path    string `json:"path"` // relative to the output directory
 	Machine string `json:"machine,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 	// IsBystander marks the process of the tasks with bystander=true.
 	IsBystander bool `json:"bystander,omitempty"`
 	// Throughout the run, a time in the file plus ClockOffset is within ClockUncertainty of the

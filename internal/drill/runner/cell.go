@@ -65,6 +65,7 @@ const (
 type replica struct {
 	system.Member
 	machine *machine
+	zone    string
 	// isSilenced is true while the network drops all its traffic after stopnode mode=silent.
 	isSilenced bool
 	// restart is the latest restart until the replica is first seen ready.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,7 +17,11 @@ import (
 
 const maxMachineCount = 10_000
 
-var rangePattern = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
+var (
+	rangePattern      = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
+	zoneOptionPattern = regexp.MustCompile(`\szone\s*=\s*`)
+	zoneNamePattern   = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
+)
 
 // Inventory lists the machines of a run. Each of them runs an agent.
 type Inventory struct {
@@ -24,6 +29,8 @@ type Inventory struct {
 	Machines []InventoryMachine
 	// Network is the default of the script variable network.
 	Network string
+	// Zones lists the zones of the machines, in the order of their first use.
+	Zones []string
 
 	indexByAddress map[string]int
 }
@@ -33,9 +40,12 @@ type InventoryMachine struct {
 	// Address is the HOST:PORT of the agent.
 	Address, Host                        string
 	HasReplicas, HasWorkers, HasGateways bool
+	// Zone is empty if the inventory names no zones.
+	Zone string
 }
 
-// ParseInventory reads lines of the forms "ROLE[,ROLE] ADDRESS..." and "network MECHANISM". name appears in errors.
+// ParseInventory reads lines of the forms "ROLE[,ROLE] ADDRESS... [zone=NAME]" and "network MECHANISM".
+// name appears in errors.
 func ParseInventory(name string, source io.Reader) (*Inventory, error) {
 	lines, err := textfile.ReadLines(name, source)
 	if err != nil {
@@ -43,7 +53,7 @@ func ParseInventory(name string, source io.Reader) (*Inventory, error) {
 	}
 	inventory := &Inventory{Name: name, indexByAddress: map[string]int{}}
 	for _, line := range lines {
-		if err := inventory.parseLine(strings.Fields(strings.ToLower(line.Text))); err != nil {
+		if err := inventory.parseLine(strings.ToLower(line.Text)); err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", name, line.Number, err)
 		}
 	}
@@ -53,7 +63,8 @@ func ParseInventory(name string, source io.Reader) (*Inventory, error) {
 	return inventory, nil
 }
 
-func (i *Inventory) parseLine(words []string) error {
+func (i *Inventory) parseLine(text string) error {
+	words := strings.Fields(text)
 	if words[0] == "network" {
 		if i.Network != "" || len(words) != 2 || words[1] != script.NetworkProxy && words[1] != script.NetworkNftables {
 			return errors.New(`expected one line "network proxy" or "network nftables"`)
@@ -61,6 +72,11 @@ func (i *Inventory) parseLine(words []string) error {
 		i.Network = words[1]
 		return nil
 	}
+	text, zone, err := i.cutZone(text)
+	if err != nil {
+		return err
+	}
+	words = strings.Fields(text)
 	if len(words) == 1 {
 		return fmt.Errorf("%q is incomplete: expected replica, gateway or worker, followed by HOST[:PORT]", words[0])
 	}
@@ -70,12 +86,36 @@ func (i *Inventory) parseLine(words []string) error {
 			return err
 		}
 		for _, address := range addresses {
-			if err := i.addMachine(address, strings.Split(words[0], ",")); err != nil {
+			if err := i.addMachine(address, zone, strings.Split(words[0], ",")); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// cutZone removes zone=NAME from the end of a line of machines, and adds the zone to i.Zones.
+func (i *Inventory) cutZone(text string) (rest, zone string, err error) {
+	parts := zoneOptionPattern.Split(text, 2)
+	hasZone := len(parts) == 2
+	if len(i.Machines) > 0 && hasZone != (len(i.Zones) > 0) {
+		return "", "", errors.New("either every line of machines ends in zone=NAME, or none")
+	}
+	if !hasZone {
+		return text, "", nil
+	}
+	zone = strings.TrimSpace(parts[1])
+	if !zoneNamePattern.MatchString(zone) {
+		return "", "", fmt.Errorf(
+			"zone is %q, expected up to 63 letters, digits, underscores and hyphens at the end of the line", zone)
+	}
+	if !slices.Contains(i.Zones, zone) {
+		i.Zones = append(i.Zones, zone)
+	}
+	if len(i.Zones) > script.MaxZoneCount {
+		return "", "", fmt.Errorf("the inventory exceeds the limit of %d zones", script.MaxZoneCount)
+	}
+	return parts[0], zone, nil
 }
 
 // expandRange expands one {FIRST..LAST} in pattern. FIRST gives the minimum number of digits.
@@ -96,7 +136,7 @@ func expandRange(pattern string) ([]string, error) {
 	return addresses, nil
 }
 
-func (i *Inventory) addMachine(address string, roles []string) error {
+func (i *Inventory) addMachine(address, zone string, roles []string) error {
 	if !strings.Contains(address, ":") || strings.HasSuffix(address, "]") {
 		address += ":" + strconv.Itoa(agent.DefaultPort)
 	}
@@ -116,9 +156,12 @@ func (i *Inventory) addMachine(address string, roles []string) error {
 			return fmt.Errorf("the inventory exceeds the limit of %d machines", maxMachineCount)
 		}
 		i.indexByAddress[address] = index
-		i.Machines = append(i.Machines, InventoryMachine{Address: address, Host: host})
+		i.Machines = append(i.Machines, InventoryMachine{Address: address, Host: host, Zone: zone})
 	}
 	machine := &i.Machines[index]
+	if machine.Zone != zone {
+		return fmt.Errorf("%s is listed in the zones %s and %s", address, machine.Zone, zone)
+	}
 	for _, role := range roles {
 		hasRole := map[string]*bool{"replica": &machine.HasReplicas, "gateway": &machine.HasGateways, "worker": &machine.HasWorkers}[role]
 		if hasRole == nil {
@@ -153,6 +196,9 @@ func (i *Inventory) checkPlan(p *plan) error {
 		return fmt.Errorf("%s: the script starts gateway-only members, but no machine has the role gateway", i.Name)
 	case p.peakClientCount > 0 && workerMachineCount == 0:
 		return fmt.Errorf("%s: the script runs tasks, but no machine has the role worker", i.Name)
+	case p.peakClientCount > 0 && i.countMachines(p.runsWorkers) == 0:
+		return fmt.Errorf("%s: no worker machine is in the first %d zones, which worker_zones selects",
+			i.Name, len(p.workerZones))
 	case loopbackReplicaCount > 0 && remoteMachineCount > 0:
 		return fmt.Errorf("%s: a replica machine has a loopback address, which the other machines cannot reach", i.Name)
 	case p.open.Network != script.NetworkNftables:

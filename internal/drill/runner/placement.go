@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,10 +52,15 @@ func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
 			return err
 		}
 		members = append(members, member)
-		c.replicas = append(c.replicas, &replica{Member: member, machine: m, state: stateUnstarted})
+		zone := cmp.Or(m.Zone, c.plan.zones.selectInTurn(request.Index))
+		c.replicas = append(c.replicas, &replica{Member: member, machine: m, zone: zone, state: stateUnstarted})
 	}
 	c.recorder.update(func(run *history.Run) {
 		run.Replicas, run.Gateways = listNames(c.replicas[:replicaCount]), listNames(c.replicas[replicaCount:])
+		run.ZoneByMember = map[string]string{}
+		for _, r := range c.selectReplicas(func(r *replica) bool { return r.zone != "" }) {
+			run.ZoneByMember[r.Name] = r.zone
+		}
 	})
 	return runConcurrently(ctx, c.machines, func(ctx context.Context, m *machine) error {
 		_, err := callAgent(ctx, m, agent.SetMembers, members)

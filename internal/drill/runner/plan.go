@@ -31,6 +31,8 @@ type plan struct {
 	// authority is nil for a cell without TLS.
 	authority                  *pki.KeyPair
 	replicaCount, gatewayCount int
+	// workerZones are the first of zones.
+	zones, workerZones zoneList
 	// peakClientCount is the largest number of clients at one time; 0 if the script has no load.
 	peakClientCount int
 	needsSavedDisks bool
@@ -49,6 +51,9 @@ func newPlan(config *Config) (*plan, error) {
 	}
 	if config.Script.Settings.GatewayCount > p.gatewayCount {
 		return nil, fmt.Errorf("%s: the variable gateways needs a startnodes step", config.Script.Name)
+	}
+	if err := p.addZones(config); err != nil {
+		return nil, err
 	}
 	for step := range config.Script.AllSteps() {
 		if err := errors.Join(p.addCommand(config, step.Command), checkExternalCommand(config.ExternalCell, step.Command)); err != nil {

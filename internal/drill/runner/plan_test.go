@@ -14,10 +14,10 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 )
 
-// planDrill reads "; " as a line break. An empty inventoryText selects a local run.
-func planDrill(scriptText, inventoryText string) (p *plan, err error) {
+// parseConfig reads "; " as a line break. An empty inventoryText selects a local run.
+func parseConfig(scriptText, inventoryText string) (config *Config, err error) {
 	openText := func(text string) *strings.Reader { return strings.NewReader(strings.ReplaceAll(text, "; ", "\n")) }
-	config := Config{System: lockcellsystem.System{}}
+	config = &Config{System: lockcellsystem.System{}}
 	if config.Script, err = script.Parse("test.drill", openText(scriptText), nil); err != nil {
 		return nil, err
 	}
@@ -26,7 +26,15 @@ func planDrill(scriptText, inventoryText string) (p *plan, err error) {
 			return nil, err
 		}
 	}
-	return newPlan(&config)
+	return config, nil
+}
+
+func planDrill(scriptText, inventoryText string) (*plan, error) {
+	config, err := parseConfig(scriptText, inventoryText)
+	if err != nil {
+		return nil, err
+	}
+	return newPlan(config)
 }
 
 func TestStandardDrillsAreValid(t *testing.T) {
@@ -92,6 +100,14 @@ func TestPlanRejectsInvalidInput(t *testing.T) {
 		{"heal", "replica a:0", "inventory:1: the port"},
 		{"heal", "replica a,b", "inventory:1: \"a,b\" is not a host name"},
 		{"heal", "replica a{1..999999999}", "inventory:1: the range"},
+		{"heal", "replica a zone=x; worker b", "inventory:2: either every line of machines ends in zone=NAME, or none"},
+		{"heal", "replica a; worker b zone=x", "inventory:2: either every line"},
+		{"heal", "replica zone=x a", `inventory:1: zone is "x a"`},
+		{"heal", "replica zone=x", `inventory:1: "replica" is incomplete`},
+		{"heal", "replica a zone=x; worker a zone=y", "inventory:2: a:7300 is listed in the zones x and y"},
+		{"set zones 3", "replica a zone=x", "inventory names 1 zones, but the variable zones is 3"},
+		{"set worker_zones 1", "", "the variable worker_zones is 1, but the run has 0 zones"},
+		{"set worker_zones 1; do read 1", "replica a zone=x; worker b zone=y", "no worker machine is in the first 1"},
 	} {
 		_, err := planDrill("startnodes 3; "+test.step, test.inventory)
 		require.ErrorContains(t, err, test.expected)
@@ -102,8 +118,8 @@ func TestParseInventory(t *testing.T) {
 	inventory, err := ParseInventory("inventory", strings.NewReader("\ufeff# cell\r\nReplica,worker\tcell{09..10}\r\n\r\nworker [::1] b:9\r\ngateway b:9"))
 	require.NoError(t, err)
 	require.Equal(t, []InventoryMachine{
-		{"cell09:7300", "cell09", true, true, false}, {"cell10:7300", "cell10", true, true, false},
-		{"[::1]:7300", "::1", false, true, false}, {"b:9", "b", false, true, true},
+		{"cell09:7300", "cell09", true, true, false, ""}, {"cell10:7300", "cell10", true, true, false, ""},
+		{"[::1]:7300", "::1", false, true, false, ""}, {"b:9", "b", false, true, true, ""},
 	}, inventory.Machines)
 }
 

@@ -34,6 +34,7 @@ func newRecorder(config *Config, p *plan) *recorder {
 		Command: config.Command, Steps: config.Script.Format(), DrillVersion: version.String(),
 		StartedAt: time.Now(), Start: clock.Now(), TLS: p.authority != nil, Network: cmp.Or(p.open.Network, "direct"), MachineCount: 1,
 	}
+	run.Zones = p.zones
 	if config.System.Name() != system.Lockcell {
 		run.System = config.System.Name()
 	}

@@ -51,6 +51,7 @@ type workerProcess struct {
 	machine *machine
 	index   int // in workerPool.processes
 	slice   workload.Slice
+	zone    string
 
 	mutex sync.Mutex
 	// latest is the newest result, and measured the one at which CPU use was last measured.
@@ -68,7 +69,9 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 		pool.environment.Replicas = config.ExternalCell.Replicas
 		recorder.printEvent("the drill uses the directory %s of the existing cell, and leaves its files there", p.taskPrefix)
 	}
-	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasWorkers || p.peakClientCount == 0 })
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool {
+		return !p.runsWorkers(m.InventoryMachine) || p.peakClientCount == 0
+	})
 	sliceMachines := machines
 	if p.open.HasBystander && len(machines) > 1 {
 		sliceMachines = machines[:len(machines)-1] // The load must not delay the bystanders on their own machine.
@@ -76,7 +79,7 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 	// Consecutive slices are on different machines, so that a small task is spread too.
 	for round := range maxProcessesPerMachine {
 		for _, m := range sliceMachines {
-			if round < pool.countProcesses(m, len(sliceMachines)) {
+			if round < pool.roundUpToZones(pool.countProcesses(m, len(sliceMachines)), m, len(sliceMachines)) {
 				pool.processes = append(pool.processes, &workerProcess{machine: m})
 			}
 		}
@@ -89,6 +92,7 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 		bystander := &workerProcess{machine: machines[len(machines)-1], index: pool.sliceCount, slice: workload.Slice{Count: 1}}
 		pool.processes = append(pool.processes, bystander)
 	}
+	pool.assignZones(sliceMachines)
 	return pool
 }
 
@@ -242,6 +246,7 @@ func (p *workerProcess) describeFile() history.File {
 		Path: agent.FormatHistoryPath(p.index), Machine: p.machine.Address, MachineCores: p.machine.CoreCount,
 		MeanCPUCores: p.loadedCPUTime.Seconds() / max(p.loadedTime, minCPUMeasurementInterval).Seconds(), MaxCPUCores: p.maxCPUCores,
 	}
+	file.Zone = p.zone
 	file.ClockOffset, file.ClockUncertainty = p.machine.clock.estimateOffset()
 	return file
 }

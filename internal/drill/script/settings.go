@@ -7,6 +7,9 @@ const (
 	maxWorkerProcessCount = 256
 )
 
+// MaxZoneCount limits the zones of a run.
+const MaxZoneCount = 32
+
 // Values of Settings.Network.
 const (
 	NetworkProxy    = "proxy"
@@ -32,14 +35,18 @@ type Settings struct {
 	Endpoints string
 	// WorkerProcessCount is the variable worker_processes: the processes on each worker machine.
 	WorkerProcessCount int
+	// ZoneCount is the variable zones. WorkerZoneCount, the variable worker_zones, keeps the workers in the first ones.
+	ZoneCount, WorkerZoneCount int
 	// ServeOptions holds the variables serve.OPTION by OPTION. The system under test validates them.
 	ServeOptions map[string]string
 }
 
 var settingParsers = map[string]func(*Settings, argument){
-	"tls":      func(s *Settings, a argument) { s.UsesTLS = a.parseChoice("true", "false") == "true" },
-	"network":  func(s *Settings, a argument) { s.Network = a.parseChoice(NetworkProxy, NetworkNftables) },
-	"gateways": func(s *Settings, a argument) { s.GatewayCount = a.parseInteger(0, maxReplicaCount) },
+	"tls":          func(s *Settings, a argument) { s.UsesTLS = a.parseChoice("true", "false") == "true" },
+	"network":      func(s *Settings, a argument) { s.Network = a.parseChoice(NetworkProxy, NetworkNftables) },
+	"gateways":     func(s *Settings, a argument) { s.GatewayCount = a.parseInteger(0, maxReplicaCount) },
+	"zones":        func(s *Settings, a argument) { s.ZoneCount = a.parseInteger(1, MaxZoneCount) },
+	"worker_zones": func(s *Settings, a argument) { s.WorkerZoneCount = a.parseInteger(1, MaxZoneCount) },
 	"endpoints": func(s *Settings, a argument) {
 		s.Endpoints = a.parseChoice(EndpointsGateways, EndpointsReplicas, EndpointsAll)
 	},
