@@ -19,6 +19,7 @@ linters:
     - gocognit
     - gocritic
     - intrange
+    - lll
     - makezero
     - misspell
     - modernize
@@ -95,6 +96,15 @@ linters:
       statements: 50
     gocognit:
       min-complexity: 25
+    gocritic:
+      enabled-checks: [initClause, ruleguard]
+      settings:
+        ruleguard:
+          rules: ${base-path}/internal/testing/lintrules/rules.go
+          failOn: all
+    lll:
+      line-length: 120
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -125,6 +135,35 @@ linters:
       # Table-driven tests are long because of their data.
       - linters: [funlen]
         path: _test\.go
+      # These packages are older than the rules on line length and on effects in conditions. Their subpackages are not
+      # exempt. Remove a package from the list when it obeys the rules, and never add one.
+      - &exempt-package
+        linters: [lll, gocritic]
+        text: '^(The line is|initClause:|ruleguard: effect in a condition)'
+        path: '^bench/cmd/lockcell-bench/[^/]+$'
+      - {<<: *exempt-package, path: '^bench/internal/(breadth|echo|etcd|matrix|options|probe|timing|zookeeper)/[^/]+$'}
+      - {<<: *exempt-package, path: '^(client|deploy|examples/dispatch)/[^/]+$'}
+      - {<<: *exempt-package, path: '^client/(cache|election|internal/driver|shards)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/(cli|clientcore|rawclient|server)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/base/(defect|descriptors|invariant|mailbox|shellword)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/cli/(filetree|mirrordirectory|supervisor)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|node|planner|raftadapter)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(replica|router|state|watch)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/drill/(agent|checker|command|control|history|launcher)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/drill/(lockcellsystem|network|report|runner|script|textfile)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/drill/workload(/drivertest|/lockcelldriver)?/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/network/(framing|http2server|localuser|pki|poller|transport)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/protocol/(apijson|health|wire)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/server/(audit|companion|frontend|httpapi)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/server/(latency|localcell|traffic)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/storage/(backup|continuity|datadir|disk)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/storage/(filestore|kv|pebblestore|raftlog)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/testing/(browsertest|celltest|clienttest|disktest|doctest)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/testing/(knownissue|servertest|sim|virtualtime)/[^/]+$'}
+      - {<<: *exempt-package, path: '^test/(audit|compatibility|docs|failure|install)/[^/]+$'}
+      - {<<: *exempt-package, path: '^test/(languages|limits|overload|steadyclient)/[^/]+$'}
+      - {<<: *exempt-package, path: '^test/failure/(connections|disk|failover|gateway)/[^/]+$'}
+      - {<<: *exempt-package, path: '^test/failure/(integrity|membership|network|recovery)/[^/]+$'}
 
 issues:
   max-issues-per-linter: 0

@@ -5,6 +5,7 @@ go 1.26.0
 replace github.com/rookline/lockcell => ../
 
 require (
+	github.com/quasilyte/go-ruleguard/dsl v0.3.23
 	github.com/rookline/lockcell v0.0.0
 	github.com/spf13/cobra v1.10.2
 	github.com/stretchr/testify v1.12.1

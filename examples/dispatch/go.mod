@@ -5,6 +5,7 @@ go 1.26.0
 replace github.com/rookline/lockcell => ../..
 
 require (
+	github.com/quasilyte/go-ruleguard/dsl v0.3.23
 	github.com/rookline/lockcell v0.0.0-00010101000000-000000000000
 	github.com/stretchr/testify v1.12.1
 	modernc.org/sqlite v1.64.0

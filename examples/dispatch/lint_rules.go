@@ -1,0 +1,5 @@
+//go:build ruleguard
+
+package main
+
+import _ "github.com/quasilyte/go-ruleguard/dsl" // golangci-lint compiles the project's lint rules in each module.
