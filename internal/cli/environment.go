@@ -15,13 +15,13 @@ import (
 // is listed here, and no variable may have two meanings. Every flag of "serve" has one, except oneTimeFlagNames.
 var (
 	// commonVariableFlags have the same meaning in every command that has them.
-	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json"}
+	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json", "dry-run"}
 
 	variableFlagsByCommand = map[string][]string{
 		"put":            {"lock", "sequencer", "request-id", "if-revision", "if-absent", "if-exists"},
 		"rm":             {"lock", "sequencer", "request-id", "if-revision"},
 		"txn":            {"lock", "sequencer", "request-id"},
-		"import":         {"lock", "sequencer", "atomic", "dry-run"},
+		"import":         {"lock", "sequencer", "atomic"},
 		"export":         {"from-backup"},
 		"ls":             {"long", "recursive"},
 		"watch":          {"after-revision", "count", "locks"},
@@ -54,8 +54,13 @@ func getVariableName(flagName string) string {
 	return "LOCKCELL_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// getCommandName returns the path of command without the program name, such as "shards run".
+func getCommandName(command *cobra.Command) string {
+	return strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")
+}
+
 func hasVariable(command *cobra.Command, flagName string) bool {
-	commandName := strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")
+	commandName := getCommandName(command)
 	switch {
 	case commandName == "serve":
 		return flagName != "help" && !slices.Contains(oneTimeFlagNames, flagName)

@@ -29,7 +29,7 @@ func TestVariableOfOneCommandDoesNotChangeAnother(t *testing.T) {
 func TestAmbiguousFlagsHaveNoVariable(t *testing.T) {
 	for commandName, flagName := range map[string]string{
 		"shards run": "name", "shards configure": "release-timeout", "dev": "data-dir", "drill agent": "data-dir",
-		"drill run": "dry-run", "cert issue": "output-dir", "lock": "timeout", "confirm-disks": "accept-data-loss",
+		"cert issue": "output-dir", "lock": "timeout", "confirm-disks": "accept-data-loss",
 	} {
 		command, _, err := newRootCommand().Find(strings.Fields(commandName))
 		require.NoError(t, err)

@@ -218,35 +218,3 @@ func (i *invocation) readInput(fileArguments []string, limitBytes int) ([]byte, 
 	}
 	return content, nil
 }
-
-func newRemoveCommand() *cobra.Command {
-	var flags changeFlags
-	command := &cobra.Command{Use: "rm PATH", Short: "Delete a file or a directory tree", Args: cobra.ExactArgs(1)}
-	flags.register(command.Flags())
-	isRecursive := command.Flags().BoolP("recursive", "r", false, "also delete every file below PATH, in several transactions")
-	isBelowOnly := command.Flags().Bool("all-below", false, "like --recursive, but keep a file at PATH itself")
-	for _, flagName := range []string{"if-revision", "request-id"} {
-		command.MarkFlagsMutuallyExclusive("recursive", flagName)
-		command.MarkFlagsMutuallyExclusive("all-below", flagName)
-	}
-	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		if !*isRecursive && !*isBelowOnly {
-			err := flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: arguments[0]})
-			return addDirectoryHint(i, arguments[0], err)
-		}
-		// A trailing slash stays invalid here: it is what "/jobs/$NAME" becomes if NAME is unset.
-		if arguments[0] == "/" {
-			return newUsageError("refusing to delete every file of the cell; name a directory below /")
-		}
-		tree, err := connectTree(i, arguments[0], flags.fence)
-		if err != nil {
-			return err
-		}
-		return runTreeJob(i, "deleted", tree, func() error {
-			if *isBelowOnly {
-				return tree.DeleteBelow(i.ctx)
-			}
-			return tree.Delete(i.ctx)
-		})
-	})
-}

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -23,7 +24,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return applyEnvironment(command)
+			return cmp.Or(checkSafeguards(command), applyEnvironment(command))
 		},
 	}
 	addCommandGroup(root, "Files:",

@@ -50,30 +50,42 @@ func newImportCommand() *cobra.Command {
 	})
 }
 
-// dryRunResult is the JSON form of "import --dry-run".
+func importTree(i *invocation, tree *filetree.Tree, directory string, options filetree.ImportOptions) error {
+	job := func() ([]filetree.Change, error) { return tree.Import(i.ctx, directory, options) }
+	if options.IsDryRun {
+		return runDryTreeJob(i, "would import", tree, job)
+	}
+	return runTreeJob(i, "imported", tree, func() error {
+		_, err := job()
+		return err
+	})
+}
+
+// dryRunResult is the JSON form of "import --dry-run" and "rm --dry-run".
 type dryRunResult struct {
 	filetree.Progress
 	Changes []filetree.Change `json:"changes"`
 }
 
-func importTree(i *invocation, tree *filetree.Tree, directory string, options filetree.ImportOptions) error {
+// runDryTreeJob is runTreeJob for a job that only lists its changes.
+func runDryTreeJob(i *invocation, verb string, tree *filetree.Tree, job func() ([]filetree.Change, error)) error {
 	var changes []filetree.Change
-	job := func() (err error) {
-		changes, err = tree.Import(i.ctx, directory, options)
+	err := waitForTreeJob(i, verb, tree, func() (err error) {
+		changes, err = job()
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if !options.IsDryRun {
-		return runTreeJob(i, "imported", tree, job)
-	}
-	const verb = "would import"
-	if err := waitForTreeJob(i, verb, tree, job); err != nil {
-		return err
-	}
-	return i.printResult(dryRunResult{Progress: tree.GetProgress(), Changes: changes}, func() {
-		for _, change := range changes {
+	return printDryRun(i, verb, dryRunResult{Progress: tree.GetProgress(), Changes: changes})
+}
+
+func printDryRun(i *invocation, verb string, result dryRunResult) error {
+	return i.printResult(result, func() {
+		for _, change := range result.Changes {
 			i.printLine("%s %s", change.Action, change.Path)
 		}
-		i.printRow(formatTreeProgress(verb, tree.GetProgress()))
+		i.printRow(formatTreeProgress(verb, result.Progress))
 	})
 }
 

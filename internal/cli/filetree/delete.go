@@ -28,6 +28,31 @@ func (t *Tree) DeleteBelow(ctx context.Context) error {
 	})
 }
 
+// ListDeletions returns the changes that DeleteBelow or, with includesOwnFile, Delete would make. It makes none.
+func (t *Tree) ListDeletions(ctx context.Context, includesOwnFile bool) ([]Change, error) {
+	changes := []Change{}
+	addChange := func(filePath string, info *wire.FileInfo) {
+		changes = append(changes, Change{Action: ActionDelete, Path: filePath})
+		t.addProgress(Progress{ChangedFiles: 1, ChangedBytes: info.GetSize()})
+	}
+	if includesOwnFile {
+		ownFile, err := t.findOwnFile()
+		if err != nil {
+			return nil, err
+		}
+		if ownFile != nil {
+			addChange(t.Path, ownFile.GetInfo())
+		}
+	}
+	err := t.listFiles(ctx, func(entries []*wire.DirectoryEntry) {
+		t.addProgress(Progress{FoundFiles: len(entries)})
+		for _, entry := range entries {
+			addChange(path.Join(t.Path, entry.GetName()), entry.GetInfo())
+		}
+	})
+	return changes, err
+}
+
 // deleteFiles bisects entries if another client has deleted one of them, which fails the transaction.
 func (t *Tree) deleteFiles(parentPath string, entries []*wire.DirectoryEntry) error {
 	var operations []*wire.FileOperation
