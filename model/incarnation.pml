@@ -1,5 +1,5 @@
 /*
- * A clone of a running voter, on an abstract Raft: internal/core/consensus/incarnation.go and fence.go. Processes 0 to 2 are the
+ * A clone of a running voter, on an abstract Raft: internal/core/consensus/incarnation.go and recovery/. Processes 0 to 2 are the
  * voters, and process 3 has booted an unverified copy of the first disk of process 2. Process 0 is the primary of term 1.
  *
  * Properties:

@@ -1,5 +1,5 @@
 /*
- * Admission and cold start on an abstract Raft: internal/core/consensus/recovery.go, electorate.go,
+ * Admission and cold start on an abstract Raft: internal/core/consensus/rejoin.go, recovery/, electorate.go,
  * election.go and quorum.go. Replica 0 starts as the primary of term 1.
  *
  * Properties:

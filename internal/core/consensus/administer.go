@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -50,7 +51,7 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 		return false, nil
 	}
 	request := operation.Request
-	member := FindMember(n.configuration.membership, request.Name)
+	member := FindMember(n.configuration.Membership, request.Name)
 	switch {
 	case request.Action == wire.Administer_LIST_MEMBERS:
 		return true, nil
@@ -64,7 +65,7 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 		}
 		return n.transferToAnySuccessor(operation)
 	case member == nil && request.Action == wire.Administer_REMOVE_MEMBER && operation.sawMember:
-		return !n.configuration.isJoint(), nil
+		return !n.configuration.IsJoint(), nil
 	case member == nil:
 		return true, wire.NewError(wire.Code_NOT_FOUND, "the cell has no member %q", request.Name)
 	}
@@ -76,7 +77,7 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 // A voter that stopped just before an operator's request would otherwise count as healthy.
 func (n *Node) knowsHealthAfter(round RoundID) bool {
 	l := n.leadership
-	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
+	return n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
 		if !n.isReachable(raftID) {
 			return n.now-l.times.Elected > n.SilenceTimeout()
 		}
@@ -91,7 +92,7 @@ func (n *Node) hasAnsweredAfter(raftID uint64, round RoundID) bool {
 
 // knowsBacklogsAt reports whether each healthy voter has stored what was committed at instant, or has timed out.
 func (n *Node) knowsBacklogsAt(instant time.Duration) bool {
-	return n.now-instant > maxReplicationDelay || n.configuration.voters.countAbsent(func(raftID uint64) bool {
+	return n.now-instant > maxReplicationDelay || n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
 		return !n.isHealthy(raftID) || n.hasEntriesCommittedAt(raftID, instant)
 	}) == 0
 }
@@ -124,8 +125,9 @@ func (n *Node) administerMember(operation *Administration, member *peerwire.Memb
 
 func (n *Node) addMember(request *wire.Administer, existing *peerwire.Member) (bool, *wire.Error) {
 	switch {
-	case existing == nil && len(n.configuration.membership.Members) >= maxPeerCount:
-		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members", maxPeerCount)
+	case existing == nil && len(n.configuration.Membership.Members) >= raftconfig.MaxMemberCount:
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members",
+			raftconfig.MaxMemberCount)
 	case existing == nil:
 		return n.setMemberAddress(&peerwire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
 	case existing.GatewayOnly != request.GatewayOnly:
@@ -140,12 +142,12 @@ func (n *Node) addMember(request *wire.Administer, existing *peerwire.Member) (b
 }
 
 func (n *Node) setMemberAddress(member *peerwire.Member, address string) (bool, *wire.Error) {
-	for _, other := range n.configuration.membership.Members {
+	for _, other := range n.configuration.Membership.Members {
 		if other.PeerAddress == address {
 			return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "member %q already has peer address %s", other.Name, address)
 		}
 	}
-	if n.canChangeConfiguration() && !n.configuration.isJoint() {
+	if n.canChangeConfiguration() && !n.configuration.IsJoint() {
 		n.proposeMember(&peerwire.Member{
 			Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId, GatewayOnly: member.GatewayOnly,
 		}, newChange(raftpb.ConfChangeUpdateNode, 0))
@@ -154,8 +156,10 @@ func (n *Node) setMemberAddress(member *peerwire.Member, address string) (bool, 
 }
 
 func (n *Node) removeMember(operation *Administration, member *peerwire.Member) (bool, *wire.Error) {
-	remaining := slices.DeleteFunc(listVoterIDs(n.configuration.membership), func(raftID uint64) bool { return raftID == member.VoterId })
-	if healthyCount := countPresent(remaining, n.isDependable); healthyCount <= len(remaining)/2 {
+	remaining := slices.DeleteFunc(raftconfig.ListVoterIDs(n.configuration.Membership), func(raftID uint64) bool {
+		return raftID == member.VoterId
+	})
+	if healthyCount := raftconfig.CountPresent(remaining, n.isDependable); healthyCount <= len(remaining)/2 {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
 			"removing %q would lose the majority: %d of the remaining %d voters are healthy", member.Name, healthyCount, len(remaining))
 	}
@@ -163,7 +167,7 @@ func (n *Node) removeMember(operation *Administration, member *peerwire.Member) 
 		// The gateway resends the request to the successor.
 		return n.transferToAnySuccessor(operation)
 	}
-	if n.canChangeConfiguration() && !n.configuration.isJoint() {
+	if n.canChangeConfiguration() && !n.configuration.IsJoint() {
 		n.proposeConfiguration(n.listMembersExcept(member.Name),
 			newChange(raftpb.ConfChangeRemoveNode, member.VoterId), newChange(raftpb.ConfChangeRemoveNode, member.LearnerId))
 	}
@@ -172,9 +176,9 @@ func (n *Node) removeMember(operation *Administration, member *peerwire.Member) 
 
 func (n *Node) checkStop(member *peerwire.Member) *wire.Error {
 	remains := func(raftID uint64) bool { return raftID != member.VoterId && n.isDependable(raftID) }
-	if voters := n.configuration.voters; voters.getSurplus(remains) < 0 {
+	if voters := n.configuration.Voters; !voters.HasQuorum(remains) {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "without %q the cell would lose its majority: %d of %d voters would be healthy",
-			member.Name, countPresent(voters[0], remains), len(voters[0]))
+			member.Name, raftconfig.CountPresent(voters[0], remains), len(voters[0]))
 	}
 	return nil
 }

@@ -99,7 +99,8 @@ func (c *lockstepCell) advanceTime(duration time.Duration) {
 			for _, event := range events {
 				event()
 			}
-			if r.Flush(); r.IsPrimary() {
+			r.Flush()
+			if r.IsPrimary() {
 				c.primary = r
 			}
 		}
@@ -131,10 +132,13 @@ func TestDeposedPrimaryDoesNotConfirmATransferToItself(t *testing.T) {
 
 func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
 	c := startLockstepCell(t)
-	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER, Name: c.primary.directory.peers[0].name}}
+	operation := &Administration{
+		Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER, Name: c.primary.directory.Peers()[0].Name},
+	}
 	var failure *wire.Error
 	for isDone := false; !isDone; c.advanceTime(time.Millisecond) {
-		if isDone, failure = c.primary.Administer(operation); c.primary.CountUncommitted() > 0 {
+		isDone, failure = c.primary.Administer(operation)
+		if c.primary.CountUncommitted() > 0 {
 			c.pauseAllExcept(c.primary)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -36,14 +37,16 @@ const (
 // It must precede the first Flush. The replica still joins an existing cell.
 func (n *Node) ReportSetAsideData() { n.bootstrapChecksum = setAsideDataChecksum }
 
-// describeInitializationRefusal returns why no cell may be formed, or "". A peer counts even if it has stopped since its status.
+// describeInitializationRefusal returns why no cell may be formed, or "". A peer counts even if it has stopped since
+// its status.
 func (n *Node) describeInitializationRefusal() string {
 	for _, name := range slices.Sorted(maps.Keys(n.options.Peers)) {
 		var checksum uint64
 		if name == n.options.Name {
 			checksum = n.bootstrapChecksum
-		} else if source := n.directory.peerByName[name]; source != nil && source.status.GetPhase() == peerwire.Phase_PHASE_UNINITIALIZED {
-			checksum = source.status.GetBootstrapChecksum()
+		} else if source := n.directory.GetPeer(name); source != nil &&
+			source.Status.GetPhase() == peerwire.Phase_PHASE_UNINITIALIZED {
+			checksum = source.Status.GetBootstrapChecksum()
 		}
 		switch checksum {
 		case existingCellChecksum:
@@ -63,7 +66,7 @@ func (n *Node) describeInitializationRefusal() string {
 // Only the replica with the lowest name creates the genesis, so that concurrent requests to several
 // replicas form one cell.
 func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
-	if n.recovery.phase != peerwire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
+	if !n.rejoin.IsUninitialized() || n.stopReason != nil {
 		return nil
 	}
 	if problem := n.describeInitializationRefusal(); problem != "" {
@@ -74,7 +77,7 @@ func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
 		return failure
 	}
 	if coordinator := membership.Members[0].Name; coordinator != n.options.Name {
-		n.send(n.directory.peerByName[coordinator], &peerwire.PeerMessage{Initialize: proposal})
+		n.send(n.directory.GetPeer(coordinator), &peerwire.PeerMessage{Initialize: proposal})
 		return nil
 	}
 	n.adoptGenesis(&peerwire.Genesis{
@@ -85,13 +88,14 @@ func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
 	return nil
 }
 
-// chooseFloor gives a restored cell at least the counter offset of the cells that it replaces, which the backup file can lack.
+// chooseFloor gives a restored cell at least the counter offset of the cells that it replaces, which the backup file
+// can lack.
 func (n *Node) chooseFloor(floor uint64) uint64 {
 	if !n.isRestored {
 		return floor
 	}
-	for _, source := range n.directory.peers {
-		floor = max(floor, n.getCurrentStatus(source).GetEarlierCounterOffset())
+	for _, source := range n.directory.Peers() {
+		floor = max(floor, n.directory.GetCurrentStatus(source).GetEarlierCounterOffset())
 	}
 	return max(floor, n.earlierCounterOffset)
 }
@@ -99,7 +103,7 @@ func (n *Node) chooseFloor(floor uint64) uint64 {
 // replacesCell reports whether the data directory of any founding member has belonged to an earlier cell.
 func (n *Node) replacesCell() bool {
 	for name := range n.options.Peers {
-		if name != n.options.Name && n.getCurrentStatus(n.directory.peerByName[name]).GetReplacesMember() {
+		if name != n.options.Name && n.directory.GetCurrentStatus(n.directory.GetPeer(name)).GetReplacesMember() {
 			return true
 		}
 	}
@@ -111,7 +115,7 @@ func (n *Node) chooseFirstStateFormat() uint32 {
 	format := uint32(wire.StateFormatVersion)
 	for name := range n.options.Peers {
 		if name != n.options.Name {
-			format = min(format, n.getCurrentStatus(n.directory.peerByName[name]).GetSupportedStateFormat())
+			format = min(format, n.directory.GetCurrentStatus(n.directory.GetPeer(name)).GetSupportedStateFormat())
 		}
 	}
 	return max(format, wire.CommonStateFormat)
@@ -126,8 +130,8 @@ func (n *Node) collectFoundingMembers() (*peerwire.Membership, *wire.Error) {
 		if name == n.options.Name {
 			continue
 		}
-		source := n.directory.peerByName[name]
-		switch status := n.getCurrentStatus(source); {
+		source := n.directory.GetPeer(name)
+		switch status := n.directory.GetCurrentStatus(source); {
 		case status == nil:
 			silent = append(silent, fmt.Sprintf("%s (%s)", name, member.PeerAddress))
 		case status.Phase != peerwire.Phase_PHASE_UNINITIALIZED:
@@ -136,7 +140,7 @@ func (n *Node) collectFoundingMembers() (*peerwire.Membership, *wire.Error) {
 			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION,
 				"peers %q and %q differ in the names in --peers, or were not restored from the same backup", name, n.options.Name)
 		default:
-			member.VoterId = source.raftID
+			member.VoterId = source.RaftID
 		}
 	}
 	if len(silent) > 0 {
@@ -145,23 +149,25 @@ func (n *Node) collectFoundingMembers() (*peerwire.Membership, *wire.Error) {
 	return membership, nil
 }
 
-// maybeAdoptGenesis joins the cell of sender if its membership has this replica's name. Any member can outlive its cell, so
-// a replica that has not founded the cell requires a primary, unless it is empty and sender is a voter in Options.Peers.
-// Those are the replicas that a restore replaces. Without a primary, an empty replica is of no use to the cell anyway.
+// maybeAdoptGenesis joins the cell of sender if its membership has this replica's name. Any member can outlive its
+// cell, so a replica that has not founded the cell requires a primary, unless it is empty and sender is a voter in
+// Options.Peers. Those are the replicas that a restore replaces. Without a primary, an empty replica is of no use to
+// the cell anyway.
 func (n *Node) maybeAdoptGenesis(sender *peer) {
-	status := sender.status
+	status := sender.Status
 	if status.Genesis == nil || status.EchoNonce != n.nonce || FindMember(status.Membership, n.options.Name) == nil {
 		return
 	}
 	hasPrimary := status.Phase == peerwire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
-	isListedVoter := n.options.Peers[sender.name] != "" && !FindMember(status.Membership, sender.name).GetGatewayOnly()
+	isListedVoter := n.options.Peers[sender.Name] != "" && !FindMember(status.Membership, sender.Name).GetGatewayOnly()
 	switch {
-	case hasPrimary, isListedVoter && !n.isRestored, hasRaftID(FindMember(status.Genesis.Membership, n.options.Name), n.identity.RaftId):
+	case hasPrimary, isListedVoter && !n.isRestored,
+		raftconfig.HasMember(status.Genesis.Membership, n.options.Name, n.identity.RaftId):
 		n.adoptGenesis(status.Genesis)
 	case !n.isRestored && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum:
 		// The volumes of the voters may merely be missing.
 		n.bootstrapChecksum = existingCellChecksum
-		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", sender.name)
+		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", sender.Name)
 	}
 }
 

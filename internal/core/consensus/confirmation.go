@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -11,78 +10,73 @@ import (
 // ConfirmDisk takes an operator's word that the disk holds everything that the replica acknowledged.
 // It lasts for this start, and has no effect while the disk is verified or the replica has a primary.
 func (n *Node) ConfirmDisk(request *wire.ConfirmDisk) *wire.Error {
-	switch trust := n.getDiskTrust(); {
-	case trust <= peerwire.DiskTrust_DISK_CONFIRMED || n.hasPrimary() || n.progress.last.index == 0:
+	switch trust := n.rejoin.GetDiskTrust(); {
+	case trust <= peerwire.DiskTrust_DISK_CONFIRMED || n.hasPrimary() || n.progress.last.Index == 0:
 		return nil
-	case !n.isElecting() || n.getElectionVoters().getSurplus(n.collectElectorate().contains) < 0:
+	case !n.isElecting() || !n.getElectionVoters().HasQuorum(n.collectElectorate().Contains):
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q reaches no majority of voters that have data and no primary%s",
-			n.options.Name, n.describePeers())
+			n.options.Name, n.directory.DescribeSilentPeers())
 	case trust >= peerwire.DiskTrust_DISK_COPIED && !request.GetAcceptDataLoss():
-		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q needs --accept-data-loss: %s", n.options.Name, n.describeDisk())
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q needs --accept-data-loss: %s", n.options.Name,
+			n.rejoin.DescribeDisk())
 	}
-	n.options.Logger.Warn("an operator has confirmed the disk", "finding", n.describeDisk())
-	n.recovery.diskTrust = peerwire.DiskTrust_DISK_CONFIRMED
+	n.options.Logger.Warn("an operator has confirmed the disk", "finding", n.rejoin.DescribeDisk())
+	n.rejoin.OverrideDiskTrust()
 	return nil
 }
 
 // NeedsConfirmation reports whether a majority is running but cannot elect a primary, and this replica's
 // disk is one of those that are in doubt.
 func (n *Node) NeedsConfirmation() bool {
-	if n.getDiskTrust() <= peerwire.DiskTrust_DISK_CONFIRMED || !n.isElecting() || n.now < n.recovery.absentVoterDeadline {
+	if n.rejoin.GetDiskTrust() <= peerwire.DiskTrust_DISK_CONFIRMED || !n.isElecting() ||
+		n.now < n.election.absentVoterDeadline {
 		return false
 	}
 	voters, electors := n.getElectionVoters(), n.collectElectorate()
-	return voters.contains(n.identity.RaftId) && voters.getSurplus(electors.contains) >= 0 &&
-		(!voters.hasTrustedQuorum(electors.getTrust) || !n.configuration.voters.hasTrustedQuorum(electors.getTrust))
+	return voters.Contains(n.identity.RaftId) && voters.HasQuorum(electors.Contains) &&
+		(!electors.HasTrustedQuorum(voters) || !electors.HasTrustedQuorum(n.configuration.Voters))
 }
 
 // describeConfirmationNeed gives the same remedy on every replica, whichever finding its own disk has.
 func (n *Node) describeConfirmationNeed() string {
 	electors := n.collectElectorate()
-	mayBeCurrent := func(raftID uint64) bool { return electors.getTrust(raftID) <= peerwire.DiskTrust_DISK_UNVERIFIED }
+	mayBeCurrent := func(raftID uint64) bool { return electors.GetTrust(raftID) <= peerwire.DiskTrust_DISK_UNVERIFIED }
 	remedy := "make sure that no unverified disk was restored or reverted, and run `lockcell confirm-disks`"
-	if n.getElectionVoters().getSurplus(mayBeCurrent) < 0 {
+	if !n.getElectionVoters().HasQuorum(mayBeCurrent) {
 		remedy = "run `lockcell confirm-disks --accept-data-loss`, which gives up any write that the running replicas lack"
 	}
-	silentPeers := n.describePeers()
+	silentPeers := n.directory.DescribeSilentPeers()
 	if silentPeers != "" {
 		remedy = "Start the other voters. If you cannot, " + remedy
 	} else {
 		remedy = "Every voter is running, so " + remedy
 	}
-	return fmt.Sprintf("no primary: %s, and a bare majority could lose writes%s. %s", n.describeDisk(), silentPeers, remedy)
+	return fmt.Sprintf("no primary: %s, and a bare majority could lose writes%s. %s", n.rejoin.DescribeDisk(),
+		silentPeers, remedy)
 }
 
-// describeDisk says why a disk that is neither verified nor confirmed is in doubt.
-func (n *Node) describeDisk() string {
-	switch n.getDiskTrust() {
-	case peerwire.DiskTrust_DISK_OUTDATED:
-		return "the data directory is older than what the replica has acknowledged"
-	case peerwire.DiskTrust_DISK_COPIED:
-		return "the data directory was copied (--confirm-copied-data declares that it is the latest)"
-	default:
-		return "the disk is unverified, as after a reboot"
-	}
-}
-
-// describeFencedVoter returns "" unless the running voters would be a trusted quorum but for a fence.
-func (n *Node) describeFencedVoter() string {
-	fencedID := n.election.fencedID
-	if fencedID == 0 || !n.isElecting() {
+// describeSupersededVoter returns "" unless the running voters would be a trusted quorum but for a superseded
+// incarnation.
+func (n *Node) describeSupersededVoter() string {
+	supersededID := n.election.supersededID
+	if supersededID == 0 || !n.isElecting() {
 		return ""
 	}
 	electors := n.collectElectorate()
-	index := slices.IndexFunc(electors, func(member elector) bool { return member.raftID == fencedID })
-	if index < 0 || electors[index].trust != peerwire.DiskTrust_DISK_VERIFIED || !n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+	index := electors.FindElector(supersededID)
+	if index < 0 || electors[index].Trust != peerwire.DiskTrust_DISK_VERIFIED ||
+		!electors.HasTrustedQuorum(n.configuration.Voters) {
 		return ""
 	}
-	if electors[index].trust = peerwire.DiskTrust_DISK_COPIED; n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+	electors[index].Trust = peerwire.DiskTrust_DISK_COPIED
+	if electors.HasTrustedQuorum(n.configuration.Voters) {
 		return ""
 	}
 	name := n.options.Name
-	if fenced := n.directory.findPeer(fencedID); fenced != nil {
-		name = fenced.name
+	if voter := n.directory.FindPeer(supersededID); voter != nil {
+		name = voter.Name
 	}
-	return fmt.Sprintf("no primary: another copy of the data directory of %s may have run as that member%s. Start the other voters. If you cannot, "+
-		"reboot the machine of %[1]s and run `lockcell confirm-disks`, which gives up any write that the running replicas lack", name, n.describePeers())
+	return fmt.Sprintf("no primary: another copy of the data directory of %s may have run as that member%s. "+
+		"Start the other voters. If you cannot, reboot the machine of %[1]s and run `lockcell confirm-disks`, "+
+		"which gives up any write that the running replicas lack", name, n.directory.DescribeSilentPeers())
 }

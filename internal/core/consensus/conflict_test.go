@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -32,13 +33,14 @@ func newEntries(firstIndex uint64, terms ...uint64) (entries []*raftpb.Entry) {
 }
 
 func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
-	for coldStart, expected := range map[logPosition]bool{
+	for coldStart, expected := range map[struct{ Term, Index uint64 }]bool{
 		{9, 5}: true, {9, 10}: true, {9, 12}: true, {2, 11}: true,
 		{9, 13}: false, {9, 99}: false, {3, 11}: false, {2, 5}: false, {1, 5}: false,
 	} {
 		n := newBackup(t)
 		actual := n.detectHeartbeatConflict(&peerwire.Heartbeat{
-			Term: 20, ColdStarts: []*peerwire.ColdStart{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
+			Term:       20,
+			ColdStarts: []*peerwire.ColdStart{{Term: coldStart.Term, Index: coldStart.Index}, {Term: 20, Index: 500}},
 		})
 		require.Equal(t, expected, actual, "%+v", coldStart)
 		n.ReportDataLoss("the state checksum differs too")
@@ -49,17 +51,18 @@ func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
 func TestAppendConflictsOnlyWithCommittedEntries(t *testing.T) {
 	for name, c := range map[string]struct {
 		primaryTerm uint64
-		previous    logPosition
+		previous    logposition.Position
 		entryTerms  []uint64
 		expected    bool
 	}{
-		"previous entry":    {9, logPosition{9, 12}, nil, true},
-		"appended entry":    {9, logPosition{2, 10}, []uint64{3, 9, 9}, true},
-		"uncommitted entry": {9, logPosition{2, 10}, []uint64{3, 3, 9}, false},
-		"deposed primary":   {2, logPosition{2, 10}, []uint64{2, 2}, false},
+		"previous entry":    {9, logposition.Position{Term: 9, Index: 12}, nil, true},
+		"appended entry":    {9, logposition.Position{Term: 2, Index: 10}, []uint64{3, 9, 9}, true},
+		"uncommitted entry": {9, logposition.Position{Term: 2, Index: 10}, []uint64{3, 3, 9}, false},
+		"deposed primary":   {2, logposition.Position{Term: 2, Index: 10}, []uint64{2, 2}, false},
 	} {
 		require.Equal(t, c.expected, newBackup(t).detectAppendConflict(&raftpb.Message{
-			Term: &c.primaryTerm, LogTerm: &c.previous.term, Index: &c.previous.index, Entries: newEntries(c.previous.index+1, c.entryTerms...),
+			Term: &c.primaryTerm, LogTerm: &c.previous.Term, Index: &c.previous.Index,
+			Entries: newEntries(c.previous.Index+1, c.entryTerms...),
 		}), name)
 	}
 }
@@ -79,7 +82,8 @@ func TestRestartedReplicaDetectsAConflictDuringAWrite(t *testing.T) {
 	}
 }
 
-// Two disks have forgotten a cold start. The wall clock is behind their terms, so the next cold start has the same term.
+// Two disks have forgotten a cold start. The wall clock is behind their terms, so the next cold start has the same
+// term.
 func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.T) {
 	forgotten, current := newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 200)
 	forgotten.advanceTime(4 * time.Second)

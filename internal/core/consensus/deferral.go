@@ -6,7 +6,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-// IsDeferrable reports whether message, which this replica sends, can be a few milliseconds late without delaying a request.
+// IsDeferrable reports whether message, which this replica sends, can be a few milliseconds late without delaying a
+// request.
 func (n *Node) IsDeferrable(message *peerwire.PeerMessage) bool {
 	if message.Heartbeat != nil || message.HeartbeatReply != nil {
 		return true
@@ -16,6 +17,6 @@ func (n *Node) IsDeferrable(message *peerwire.PeerMessage) bool {
 		return false
 	}
 	// An acknowledgement commits nothing if its entry is committed, or its sender has no vote. But it paces a catch-up.
-	commitsNothing := response.Index <= n.progress.commitIndex || n.configuration.isGatewayOnly(n.identity.RaftId)
+	commitsNothing := response.Index <= n.progress.commitIndex || n.configuration.IsGatewayOnly(n.identity.RaftId)
 	return commitsNothing && n.IsCaughtUp() && !n.IsLagging()
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
@@ -38,10 +39,11 @@ func (n *Node) skipDelivered(entries []*raftpb.Entry) []*raftpb.Entry {
 }
 
 // maybeDeliverUnsynced requires a delivered entry of the current term. That term is then durable, and no pending write
-// replaces an entry. A disk that is slow throughout gets no help, so that its replica lags and passes on the primary role.
+// replaces an entry. A disk that is slow throughout gets no help, so that its replica lags and passes on the primary
+// role.
 func (n *Node) maybeDeliverUnsynced() {
 	progress := &n.progress
-	if n.recovery.delivered.term != progress.term || progress.appliedIndex < n.delivery.snapshotIndex ||
+	if n.rejoin.Delivered().Term != progress.term || progress.appliedIndex < n.delivery.snapshotIndex ||
 		n.IsLagging() || progress.writeLatency > slowDiskLatency || n.isDiskStalled() {
 		return
 	}
@@ -73,8 +75,8 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			committed.Configuration = n.applyConfigurationChange(entry)
 		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
-			committed.Configuration = n.applyIncarnation(entry.GetIndex())
-			n.applyAdmission(entry.GetIndex(), data)
+			committed.Configuration = n.incarnations.ApplyRejoin(entry.GetIndex())
+			n.applyRejoin(entry.GetIndex(), data)
 		} else if getEntryData(entry, entryKindFloor) != nil {
 			committed.Configuration = n.recordColdStart(entry)
 		}
@@ -84,17 +86,18 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 		batch.Entries[i] = committed
 	}
 	last := batch.Entries[len(batch.Entries)-1]
-	n.recordDelivery(logPosition{last.Term, last.Index})
+	n.recordDelivery(logposition.Position{Term: last.Term, Index: last.Index})
 	n.effects.Apply(batch)
 }
 
 // recordDelivery records that the log up to position is committed and durable here.
-func (n *Node) recordDelivery(position logPosition) {
-	n.progress.deliveredIndex = position.index
-	n.maybeRemoveFences(position)
-	n.maybeFinishRecovery(position)
+func (n *Node) recordDelivery(position logposition.Position) {
+	n.progress.deliveredIndex = position.Index
+	n.superseded.RecordDelivery(position, n.leadership != nil)
+	n.rejoin.RecordDelivery(position)
+	n.maybeFinishRecovery()
 	n.discardLostMembership()
-	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
+	if n.leadership != nil && !n.leadership.hasCommitted && position.Term == n.progress.term {
 		n.leadership.hasCommitted, n.leadership.firstCommit = true, nil
 		n.leadership.times.FirstCommit = n.now
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 )
 
 const maxEarlyAppendCount = 16
@@ -19,17 +21,17 @@ type earlyAppends struct {
 	messages []*raftpb.Message
 	heldAt   time.Duration
 	// received is the end of the contiguous appends. It is ahead of logProgress.last until the library is drained.
-	received logPosition
+	received logposition.Position
 }
 
 // isEarlyAppend reports whether message leaves a gap in the entries that the current primary has been sending.
 // The probes that follow an election or a restart must be rejected at once.
 func (n *Node) isEarlyAppend(message *raftpb.Message) bool {
 	last := n.progress.last
-	if n.early.received.compare(last) > 0 {
+	if n.early.received.Compare(last) > 0 {
 		last = n.early.received
 	}
-	return n.IsCaughtUp() && message.GetTerm() == last.term && message.GetIndex() > last.index
+	return n.IsCaughtUp() && message.GetTerm() == last.Term && message.GetIndex() > last.Index
 }
 
 func (n *Node) receiveAppend(message *raftpb.Message) {
@@ -56,21 +58,26 @@ func (n *Node) releaseEarlyAppends() {
 			return
 		}
 		early.messages = slices.Delete(early.messages, 0, 1)
-		if n.acceptsTerm(message.GetTerm()) {
+		n.maybeAdmitInColdStart(message.GetTerm())
+		if n.rejoin.IsAdmitted() {
 			n.stepAppend(message)
 		}
 	}
 }
 
 func (n *Node) stepAppend(message *raftpb.Message) {
-	if n.detectAppendConflict(message) || message.GetTerm() >= n.progress.term && n.detectSupersedingEntry(message.Entries) {
+	hasStopped := n.detectAppendConflict(message)
+	if !hasStopped && message.GetTerm() >= n.progress.term {
+		hasStopped = n.detectSupersedingEntry(message.Entries)
+	}
+	if hasStopped {
 		return
 	}
-	end := logPosition{message.GetTerm(), message.GetIndex() + uint64(len(message.Entries))}
-	isContiguous := n.IsCaughtUp() && end.term == n.progress.last.term && !n.isEarlyAppend(message)
-	if isContiguous && end.compare(n.early.received) > 0 {
+	end := logposition.Position{Term: message.GetTerm(), Index: message.GetIndex() + uint64(len(message.Entries))}
+	isContiguous := n.IsCaughtUp() && end.Term == n.progress.last.Term && !n.isEarlyAppend(message)
+	if isContiguous && end.Compare(n.early.received) > 0 {
 		n.early.received = end
 	}
-	n.recordAnnouncedCommit(message.GetTerm(), message.GetCommit())
+	n.superseded.RecordAnnouncedCommit(message.GetTerm(), message.GetCommit())
 	n.stepRaft(message)
 }

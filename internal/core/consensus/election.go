@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/recovery"
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -34,14 +39,16 @@ type election struct {
 	// voteTrust is the trust in the disk when the replica decided its latest vote.
 	voteTrust peerwire.DiskTrust
 	// votes are those for this candidate.
-	votes tally
-	// candidateNonce and candidateFences are from the vote request that is being stepped.
-	candidateNonce  uint64
-	candidateFences []*peerwire.Fence
+	votes recovery.Tally
+	// candidateNonce and candidateSuperseded are from the vote request that is being stepped.
+	candidateNonce      uint64
+	candidateSuperseded []*peerwire.Fence
 	// unverifiedStarts are those of this replica's vote requests in the current term.
 	unverifiedStarts []unverifiedStart
-	// fencedID is the latest voter whose vote a fence has discounted, or 0.
-	fencedID uint64
+	// supersededID is the latest voter whose vote was discounted as superseded, or 0.
+	supersededID uint64
+	// absentVoterDeadline ends the wait for voters that have not answered this start.
+	absentVoterDeadline time.Duration
 
 	// majoritySince is 0 while the electors cannot elect this replica.
 	majoritySince time.Duration
@@ -58,8 +65,9 @@ type election struct {
 }
 
 func (n *Node) getElectionTimeout() time.Duration {
-	base := baseElectionTimeout + n.getStatusInterval() - statusInterval
-	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.getQuorumWriteLatency()
+	base := baseElectionTimeout + n.directory.GetStatusInterval() - timing.StatusInterval
+	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.RoundTrip() +
+		4*n.getQuorumWriteLatency()
 }
 
 func (n *Node) getQuorumWriteLatency() time.Duration {
@@ -76,7 +84,7 @@ func (n *Node) deferCampaign() {
 func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
-	e.times, e.hasCrashHint, e.fencedID = ElectionTimes{}, false, 0
+	e.times, e.hasCrashHint, e.supersededID = ElectionTimes{}, false, 0
 }
 
 func (n *Node) enterTerm(term uint64) {
@@ -95,7 +103,7 @@ func (n *Node) maybeCampaign() {
 		return
 	}
 	electors := n.collectElectorate()
-	if latency, found := electors.findQuorumWriteLatency(n.configuration.voters); found {
+	if latency, found := electors.FindQuorumWriteLatency(n.configuration.Voters); found {
 		e.quorumWriteLatency = latency
 	}
 	rank, hasMajority := n.getCandidateRank(electors)
@@ -107,11 +115,11 @@ func (n *Node) maybeCampaign() {
 		e.majoritySince = n.now
 	}
 	start := e.majoritySince
-	lastPrimary := n.detector.lastPrimary
-	if n.configuration.voters.countAbsent(func(raftID uint64) bool {
-		return electors.contains(raftID) || lastPrimary != nil && lastPrimary.raftID == raftID
+	lastPrimary := n.following.lastPrimary
+	if n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
+		return electors.Contains(raftID) || lastPrimary != nil && lastPrimary.RaftID == raftID
 	}) > 0 {
-		start += candidateGrace + n.detector.roundTrip/2
+		start += candidateGrace + n.detector.RoundTrip()/2
 	}
 	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
 	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.IsWriting()) {
@@ -120,32 +128,24 @@ func (n *Node) maybeCampaign() {
 }
 
 // getCandidateRank orders the caught-up electors first, then the other verified ones, then the rest.
-func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool) {
+func (n *Node) getCandidateRank(electors electorate.Set) (rank int, hasMajority bool) {
 	self := electors[0]
-	for _, group := range []electorate{electors.selectCaughtUp(), electors.selectVerified()} {
-		if n.configuration.voters.getSurplus(group.contains) < 0 {
-			continue
-		}
-		if group.contains(self.raftID) {
-			floor := group.getElectableFloor(n.configuration.voters)
-			return rank + group.getRank(self, func(last logPosition) bool { return last.compare(floor) >= 0 }), true
-		}
-		rank = len(group)
+	rank, hasMajority = electors.GetVerifiedRank(self, n.configuration.Voters)
+	if hasMajority || !n.mayVoteInColdStart(electors, self.Last) {
+		return rank, hasMajority
 	}
-	if !n.mayVoteInColdStart(electors, self.last) {
-		return 0, false
-	}
-	return rank + electors.getRank(self, n.isMostCurrentLog), true
+	return rank + electors.GetRank(self, n.isMostCurrentLog), true
 }
 
-func (n *Node) campaign(electors electorate) {
-	term := n.recovery.voteFloor
+func (n *Node) campaign(electors electorate.Set) {
+	term := n.rejoin.MinTerm()
 	for _, member := range electors {
-		term = max(term, member.term)
+		term = max(term, member.Term)
 	}
-	if n.configuration.voters.getSurplus(electors.selectVerified().contains) < 0 {
+	if !n.configuration.Voters.HasQuorum(electors.SelectVerified().Contains) {
 		// The wall clock also exceeds the terms of a cold start that the disks have forgotten.
-		term = max(term, n.progress.last.term+coldStartTermGap, uint64(max(n.options.GetWallTime(n.now).UnixMicro(), 0)))
+		term = max(term, n.progress.last.Term+coldStartTermGap,
+			uint64(max(n.options.GetWallTime(n.now).UnixMicro(), 0)))
 		n.maybeBroadcastStatus() // An unverified voter ignores a candidate that it does not know as an elector.
 	}
 	n.raiseTerm(term)
@@ -160,11 +160,11 @@ func (n *Node) campaign(electors electorate) {
 
 // skipPreVote takes the electors' statuses as their pre-votes, which saves a round trip. After a mere
 // silence the statuses may be outdated, since the primary can have resumed, but not after a crash.
-func (n *Node) skipPreVote(electors electorate) {
+func (n *Node) skipPreVote(electors electorate.Set) {
 	term := n.progress.term + 1
-	for _, member := range electors.selectCaughtUp() {
-		if member.term == n.detector.heardTerm && member.term+1 == term && member.last.compare(n.progress.last) <= 0 {
-			n.raft.GrantPreVote(member.raftID, term)
+	for _, member := range electors.SelectCaughtUp() {
+		if member.Term == n.detector.HeardTerm() && member.Term+1 == term && member.Last.Compare(n.progress.last) <= 0 {
+			n.raft.GrantPreVote(member.RaftID, term)
 		}
 	}
 }
@@ -178,24 +178,25 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *peerwire.Raf
 	if !n.IsCaughtUp() && (isTransfer || !n.isElecting()) {
 		return
 	}
-	candidate := logPosition{request.GetLogTerm(), request.GetIndex()}
-	if n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
-		if electors := n.collectElectorate(); !electors.contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
+	candidate := logposition.GetLogEnd(request)
+	if n.rejoin.GetDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
+		electors := n.collectElectorate()
+		if !electors.Contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
 			n.requestLogSuffixes(request.GetFrom(), candidate)
 			return
 		}
-		if request.GetTerm() <= n.recovery.voteFloor {
-			n.raiseTerm(n.recovery.voteFloor) // The candidate learns the term from the next status.
+		if request.GetTerm() <= n.rejoin.MinTerm() {
+			n.raiseTerm(n.rejoin.MinTerm()) // The candidate learns the term from the next status.
 			return
 		}
 	}
 	if isTransfer && isVote && request.GetTerm() > n.progress.term {
 		n.election.promiseUntil = n.now
 	}
-	n.election.candidateNonce, n.election.candidateFences = encoded.CandidateNonce, encoded.Fences
+	n.election.candidateNonce, n.election.candidateSuperseded = encoded.CandidateNonce, encoded.Fences
 	n.raft.StepVoteRequest(request)
 	n.drainRaft()
-	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
+	if candidate.Compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
 		n.deferCampaign()
 	}
 }
@@ -208,13 +209,14 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 		if response.GetType() == raftpb.MsgVoteResp {
 			response.Context = encodeNonce(n.election.candidateNonce)
 			if !response.GetReject() {
-				if n.election.voteTrust = n.getDiskTrust(); n.election.voteTrust == peerwire.DiskTrust_DISK_OUTDATED {
+				n.election.voteTrust = n.rejoin.GetDiskTrust()
+				if n.election.voteTrust == peerwire.DiskTrust_DISK_OUTDATED {
 					invariant.Fail("a replica with an outdated disk votes in term %d", response.GetTerm())
 				}
 				if response.GetTo() == n.identity.RaftId {
-					n.addFences(n.listRequestedFences(), response.GetTerm())
+					n.superseded.RecordVote(n.listSupersededToRequest(), response.GetTerm())
 				} else {
-					n.addFences(n.election.candidateFences, response.GetTerm())
+					n.superseded.RecordVote(n.election.candidateSuperseded, response.GetTerm())
 				}
 			}
 		}
@@ -223,10 +225,11 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
 
-func (n *Node) receiveVoteResponse(vote answer) {
-	response := vote.message
-	if vote.trust == peerwire.DiskTrust_DISK_VERIFIED && vote.incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
-		vote.trust = peerwire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
+func (n *Node) receiveVoteResponse(vote recovery.Answer) {
+	response := vote.Message
+	if vote.Trust == peerwire.DiskTrust_DISK_VERIFIED &&
+		vote.Incarnation != n.incarnations.FindLatest(response.GetFrom()).GetNonce() {
+		vote.Trust = peerwire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
 	}
 	isVote := response.GetType() == raftpb.MsgVoteResp
 	switch {
@@ -244,50 +247,53 @@ func (n *Node) receiveVoteResponse(vote answer) {
 
 // countVote passes the votes to the library once they are a trusted quorum that includes the candidate's
 // own. On remote votes alone it could win before its term is durable, and win that term again after a restart.
-func (n *Node) countVote(vote answer) {
-	n.election.votes.addAnswer(vote)
-	n.discountFencedVotes(n.election.votes)
-	votes, voters, firstIndex := n.election.votes, n.configuration.voters, n.progress.last.index+1
-	if !votes.contains(n.identity.RaftId) || !voters.hasTrustedQuorum(votes.getTrust) {
+func (n *Node) countVote(vote recovery.Answer) {
+	n.election.votes.AddAnswer(vote)
+	discountedID := n.election.votes.DiscountSupersededVotes(&n.incarnations)
+	n.election.supersededID = cmp.Or(discountedID, n.election.supersededID)
+	votes, voters, firstIndex := n.election.votes, n.configuration.Voters, n.progress.last.Index+1
+	if !votes.Contains(n.identity.RaftId) || !recovery.HasTrustedQuorum(voters, votes.GetTrust) {
 		return
 	}
 	n.election.votes = nil
 	for _, held := range votes {
-		n.raft.Step(held.message)
+		n.raft.Step(held.Message)
 	}
-	if voters.getSurplus(votes.isVerified) < 0 {
+	if !voters.HasQuorum(votes.IsVerified) {
 		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
 		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
 	}
 	n.proposeVoterIncarnations(votes)
-	if n.drainRaft(); n.leadership != nil {
-		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
+	n.drainRaft()
+	if n.leadership != nil {
+		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.Index, votes: votes}
 	}
 }
 
 // countLateVote adds a vote and its incarnation to an election whose entries have not committed. A trusted quorum
 // wins at once, so few elections would be unanimous otherwise.
-func (n *Node) countLateVote(vote answer) {
-	l, raftID := n.leadership, vote.message.GetFrom()
+func (n *Node) countLateVote(vote recovery.Answer) {
+	l, raftID := n.leadership, vote.Message.GetFrom()
 	first := l.firstCommit
-	if first == nil || !n.acceptsLateVotes() || first.votes.contains(raftID) {
+	if first == nil || !n.acceptsLateVotes() || first.votes.Contains(raftID) {
 		return
 	}
-	if latest := n.findIncarnation(raftID); getAdmissionPosition(latest).term == n.progress.term && latest.Nonce != vote.incarnation {
+	latest := n.incarnations.FindLatest(raftID)
+	if recovery.GetRejoinPosition(latest).Term == n.progress.term && latest.Nonce != vote.Incarnation {
 		return // The vote can be a delayed one, and must not supersede the later start that this primary has appended.
 	}
-	n.proposeVoterIncarnations(tally{vote})
+	n.proposeVoterIncarnations(recovery.Tally{vote})
 	n.drainRaft()
-	l.proposedIndex = n.progress.last.index
-	incarnation := n.findIncarnation(raftID)
-	if incarnation.GetNonce() != vote.incarnation { // The library has refused the proposal.
+	l.proposedIndex = n.progress.last.Index
+	incarnation := n.incarnations.FindLatest(raftID)
+	if incarnation.GetNonce() != vote.Incarnation { // The library has refused the proposal.
 		return
 	}
-	first.votes.addAnswer(vote)
+	first.votes.AddAnswer(vote)
 	acknowledgements := first.acknowledgements
-	first.lastIndex, first.acknowledgements = max(first.lastIndex, getAdmissionPosition(incarnation).index), nil
+	first.lastIndex, first.acknowledgements = max(first.lastIndex, recovery.GetRejoinPosition(incarnation).Index), nil
 	for _, held := range acknowledgements {
-		n.receiveAcknowledgement(held.message, held.trust)
+		n.receiveAcknowledgement(held.Message, held.Trust)
 	}
 }
 
@@ -303,14 +309,15 @@ func (n *Node) releaseVotes() {
 		if vote.GetTerm() != n.progress.term {
 			continue
 		}
-		if !n.IsCaughtUp() {
-			n.recovery.coldStartTerm = vote.GetTerm()
-		}
+		n.rejoin.RecordVote(vote.GetTerm())
 		if vote.GetTo() != n.identity.RaftId {
 			n.sendRaftMessage(vote)
 		} else {
 			e.times.LeaseEnded = max(e.promiseUntil, e.times.Suspected)
-			n.countVote(answer{vote, e.voteTrust, n.getOwnIncarnation(), n.listFences()})
+			n.countVote(recovery.Answer{
+				Message: vote, Trust: e.voteTrust, Incarnation: n.getOwnIncarnation(),
+				Superseded: n.superseded.ListMessages(),
+			})
 		}
 	}
 }

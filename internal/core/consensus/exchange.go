@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -21,19 +22,15 @@ type exchange struct {
 type statusSummary struct {
 	phase              peerwire.Phase
 	electing, declines bool
-	last               logPosition // zero unless electing
+	last               logposition.Position // zero unless electing
 }
 
 func (n *Node) isSettled() bool {
-	return n.recovery.phase == peerwire.Phase_PHASE_CAUGHT_UP && n.hasPrimary()
-}
-
-func (n *Node) getStatusInterval() time.Duration {
-	return statusInterval * time.Duration(1+2*(n.directory.votingPeerCount/statusScaleMembers))
+	return n.IsCaughtUp() && n.hasPrimary()
 }
 
 func (n *Node) maybeBroadcastStatus() {
-	summary := statusSummary{phase: n.recovery.phase, electing: n.isElecting()}
+	summary := statusSummary{phase: n.rejoin.Phase(), electing: n.isElecting()}
 	if summary.electing {
 		summary.last, summary.declines = n.progress.last, n.declinesCandidacy()
 	}
@@ -42,12 +39,12 @@ func (n *Node) maybeBroadcastStatus() {
 		return
 	}
 	n.exchange.lastSummary = summary
-	n.maybeStartRoundTripProbe()
-	n.exchange.nextBroadcast = n.now + n.getStatusInterval()
+	n.maybeStartPing()
+	n.exchange.nextBroadcast = n.now + n.directory.GetStatusInterval()
 	// The status interval does not grow with the gateway-only members, so they must not broadcast to each other.
-	isGatewayOnly := n.configuration.isGatewayOnly(n.identity.RaftId)
-	for _, receiver := range n.directory.peers {
-		if !isGatewayOnly || !receiver.isGatewayOnly {
+	isGatewayOnly := n.configuration.IsGatewayOnly(n.identity.RaftId)
+	for _, receiver := range n.directory.Peers() {
+		if !isGatewayOnly || !receiver.IsGatewayOnly {
 			n.sendStatus(receiver, !n.isSettled())
 		}
 	}
@@ -56,73 +53,66 @@ func (n *Node) maybeBroadcastStatus() {
 func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 	n.exchange.sequence++
 	status := &peerwire.PeerStatus{
-		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(), EchoSequence: receiver.status.GetSequence(),
-		ExpectsReply: expectsReply, PeerAddress: n.options.Peers[n.options.Name],
-		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
-		CommitIndex: n.CommitIndex(), DiskStalled: n.isDiskStalled(),
-		Electing: n.isElecting(), DiskTrust: n.getDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
-		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, WriteLatencyNs: int64(n.progress.writeLatency),
-		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID), RecordsIncarnations: n.recordsIncarnations(),
-		MembershipVersion: n.directory.membership.GetVersion(),
-		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember, SupportedStateFormat: wire.StateFormatVersion,
+		Nonce: n.nonce, Sequence: n.exchange.sequence, ExpectsReply: expectsReply,
+		EchoNonce: receiver.Status.GetNonce(), EchoSequence: receiver.Status.GetSequence(),
+		PeerAddress: n.options.Peers[n.options.Name], MembershipVersion: n.directory.Membership().GetVersion(),
+		Phase: n.rejoin.Phase(), Term: n.progress.term, CommitIndex: n.CommitIndex(),
+		LastIndex: n.progress.last.Index, LastTerm: n.progress.last.Term,
+		DiskStalled: n.isDiskStalled(), WriteLatencyNs: int64(n.progress.writeLatency),
+		Electing: n.isElecting(), DiskTrust: n.rejoin.GetDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
+		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: n.incarnations.AreRecorded(),
+		ReceiverIncarnation: n.incarnations.FindLatest(receiver.RaftID), SupportedStateFormat: wire.StateFormatVersion,
+		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember,
 		EarlierCounterOffset: n.earlierCounterOffset,
 	}
 	// A silent receiver may be answering to an address that a change has replaced.
-	if receiver.status != nil && receiver.status.MembershipVersion < status.MembershipVersion || !n.hasRecentStatus(receiver) && status.MembershipVersion > 1 {
-		status.Membership, status.ColdStarts = n.directory.membership, n.configuration.coldStarts
+	if receiver.Status != nil && receiver.Status.MembershipVersion < status.MembershipVersion ||
+		!n.directory.HasRecentStatus(receiver) && status.MembershipVersion > 1 {
+		status.Membership, status.ColdStarts = n.directory.Membership(), n.configuration.ColdStarts
 	}
 	// A removed member can outlive its cell.
-	if receiver.status != nil && receiver.status.Phase == peerwire.Phase_PHASE_UNINITIALIZED && FindMember(n.directory.membership, n.options.Name) != nil {
+	if receiver.Status != nil && receiver.Status.Phase == peerwire.Phase_PHASE_UNINITIALIZED &&
+		FindMember(n.directory.Membership(), n.options.Name) != nil {
 		status.Genesis = n.identity.Genesis
 	}
 	n.send(receiver, &peerwire.PeerMessage{Status: status})
 }
 
 func (n *Node) receiveStatus(name string, message *peerwire.PeerMessage) {
-	status, sender := message.Status, n.directory.peerByName[name]
+	status, sender := message.Status, n.directory.GetPeer(name)
 	if message.CellId != 0 && n.CellID() != 0 && message.CellId != n.CellID() {
-		if sender != nil && sender.foreignCellID != message.CellId {
-			sender.foreignCellID = message.CellId
+		if sender == nil {
+			return
+		}
+		hasChanged := n.directory.RecordForeignStatus(sender, message.CellId)
+		if hasChanged {
 			n.options.Logger.Error("a peer belongs to another cell", "peer", name)
 		}
 		return
 	}
 	if sender == nil {
-		if sender = n.addPeer(name, status.PeerAddress); sender == nil {
-			return
-		}
+		sender = n.directory.AddPeer(name, status.PeerAddress)
 	}
-	isNewStart := status.Nonce != sender.status.GetNonce()
-	if n.isUnaddressed(sender, status) {
+	if sender == nil {
+		return
+	}
+	isNewStart := status.Nonce != sender.Status.GetNonce()
+	if n.directory.IsUnaddressed(sender, status) {
 		n.receiveUnaddressedStatus(sender, message)
 		return
 	}
 	n.RecordActivity()
-	if !isNewStart && status.Sequence <= sender.status.GetSequence() {
+	if !isNewStart && status.Sequence <= sender.Status.GetSequence() {
 		return
 	}
-	if isNewStart {
-		sender.startSequence = n.exchange.sequence
-	}
-	isFirstAnswer := status.EchoNonce == n.nonce && (isNewStart || sender.status.EchoNonce != n.nonce)
-	sender.raftID, sender.foreignCellID = message.FromId, 0
-	sender.status, sender.statusRaftID, sender.statusAt = status, message.FromId, n.now
-	if status.EchoNonce == n.nonce && !status.DiskStalled {
-		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
-		if status.DiskTrust == peerwire.DiskTrust_DISK_OUTDATED {
-			sender.reportedLog.last = logPosition{} // It cannot campaign, so no election may wait for its log.
-		}
-	}
-	sender.expiresAt = n.now + nonMemberLifetime
+	isFirstAnswer := status.EchoNonce == n.nonce && (isNewStart || sender.Status.EchoNonce != n.nonce)
+	n.directory.RecordStatus(sender, message, n.exchange.sequence)
 
-	if n.recovery.phase == peerwire.Phase_PHASE_UNINITIALIZED {
+	if n.rejoin.IsUninitialized() {
 		n.maybeAdoptGenesis(sender)
-	} else if !n.detectStatusConflict(status) {
-		n.learnMembership(status.Membership)
-		n.maybeCommitReportedMembership(status.Term)
-		n.continueRecovery(status, isFirstAnswer)
-		n.maybeProposeAdmission(sender)
-		n.maybeFinishRoundTripProbe()
+	} else {
+		n.receiveMemberStatus(sender, isFirstAnswer)
 	}
 	// An unsettled replica's own broadcasts serve as its replies.
 	if n.stopReason == nil && (isNewStart || status.ExpectsReply && n.isSettled()) {
@@ -130,39 +120,29 @@ func (n *Node) receiveStatus(name string, message *peerwire.PeerMessage) {
 	}
 }
 
-// isUnaddressed reports whether status is from a process that has another address than sender, and has not shown that
-// it receives the messages for sender. It has moved or was replaced, and must not displace the process at that address.
-func (n *Node) isUnaddressed(sender *peer, status *peerwire.PeerStatus) bool {
-	return sender.status != nil && sender.status.PeerAddress == sender.address && status.PeerAddress != sender.address &&
-		!n.IsSentAfter(status, sender.startSequence)
+// receiveMemberStatus processes the new status of sender on a replica that belongs to a cell.
+func (n *Node) receiveMemberStatus(sender *peer, isFirstAnswer bool) {
+	status := sender.Status
+	hasConflict := n.detectStatusConflict(status)
+	if hasConflict {
+		return
+	}
+	n.learnMembership(status.Membership)
+	n.maybeCommitReportedMembership(status.Term)
+	n.continueRecovery(status, isFirstAnswer)
+	n.maybeProposeRejoin(sender)
+	n.maybeFinishPing()
 }
 
 func (n *Node) receiveUnaddressedStatus(sender *peer, message *peerwire.PeerMessage) {
-	isNewStart := message.Status.Nonce != sender.unaddressed.GetStatus().GetNonce()
-	sender.unaddressed, sender.unaddressedAt = message, n.now
-	if n.recovery.phase != peerwire.Phase_PHASE_UNINITIALIZED && !n.detectStatusConflict(message.Status) {
-		n.learnMembership(message.Status.Membership)
+	isNewStart := n.directory.RecordUnaddressedStatus(sender, message)
+	if !n.rejoin.IsUninitialized() {
+		hasConflict := n.detectStatusConflict(message.Status)
+		if !hasConflict {
+			n.learnMembership(message.Status.Membership)
+		}
 	}
 	if isNewStart || message.Status.ExpectsReply && n.isSettled() {
 		n.sendStatus(sender, false) // Both addresses can reach one process.
 	}
-}
-
-func (n *Node) hasRecentStatus(source *peer) bool {
-	return source != nil && source.status != nil && n.isRecent(source.statusAt)
-}
-
-func (n *Node) isRecent(receivedAt time.Duration) bool {
-	return n.now-receivedAt <= statusLifetimeIntervals*n.getStatusInterval()
-}
-
-// getCurrentStatus returns the status of source if it is recent and was sent after this start, or nil.
-func (n *Node) getCurrentStatus(source *peer) *peerwire.PeerStatus {
-	if !n.hasRecentStatus(source) || source.status.EchoNonce != n.nonce {
-		return nil
-	}
-	if source.statusRaftID != source.raftID {
-		return nil // One of the two messages is a delayed one from an erased data directory.
-	}
-	return source.status
 }

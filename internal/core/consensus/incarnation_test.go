@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/recovery"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -16,27 +18,32 @@ import (
 func TestLateAdmissionOfThisStartSupersedesNothing(t *testing.T) {
 	const raftID, nonce = 1, 7
 	n := &Node{options: Options{Logger: slog.New(slog.DiscardHandler)}, identity: &peerwire.Identity{RaftId: raftID}, nonce: nonce}
-	n.recovery.phase = peerwire.Phase_PHASE_CAUGHT_UP
+	n.incarnations = recovery.NewIncarnations(&n.configuration, nil)
+	n.rejoin.Finish()
 	position := &peerwire.LogPosition{Term: 3, Index: 9}
 	require.False(t, n.detectSupersession(&peerwire.Admission{RaftId: raftID, Nonce: nonce, Position: position}))
 	require.True(t, n.detectSupersession(&peerwire.Admission{RaftId: raftID, Nonce: nonce + 1, Position: position}))
 }
 
-// The backup's state still has format 4. If it became verified first, a restart would forget the nonce of the admission.
+// The backup's state still has format 4. If it became verified first, a restart would forget the nonce of the
+// admission.
 func TestBackupBeforeTheUpgradeIsNotVerifiedWithoutItsRecordedIncarnation(t *testing.T) {
 	for _, isAnswered := range []bool{false, true} {
 		c := startLockstepCell(t)
 		backup := c.replicas[(slices.Index(c.replicas, c.primary)+1)%len(c.replicas)]
-		backup.recovery.phase, backup.recovery.diskTrust = peerwire.Phase_PHASE_ADMITTED, peerwire.DiskTrust_DISK_UNVERIFIED
-		backup.recovery.target = logPosition{index: backup.progress.last.index + 1}
+		delivered := backup.rejoin.Delivered()
+		backup.rejoin = recovery.NewRejoin(true, peerwire.DiskTrust_DISK_UNVERIFIED)
+		backup.rejoin.RecordDelivery(delivered)
+		backup.rejoin.Admit(logposition.Position{Index: backup.progress.last.Index + 1})
 		c.advanceTime(time.Second)
 
 		c.primary.SetStateFormat(wire.StateFormat5)
-		backup.sendStatus(backup.directory.peerByName[c.primary.options.Name], true)
+		backup.sendStatus(backup.directory.GetPeer(c.primary.options.Name), true)
 		backup.isPaused = !isAnswered
 		for range 200 {
 			c.advanceTime(time.Millisecond)
-			if c.primary.findIncarnation(backup.identity.RaftId) != nil && len(backup.configuration.incarnations) == 0 {
+			if c.primary.incarnations.FindLatest(backup.identity.RaftId) != nil &&
+				len(backup.configuration.Incarnations) == 0 {
 				require.False(t, backup.isOwnIncarnationDelivered(), "the next entry would verify the disk")
 			}
 		}

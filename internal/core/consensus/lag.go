@@ -31,7 +31,7 @@ func (n *Node) measureLag() {
 	if n.progress.appliedIndex >= lag.sampleIndex {
 		lag.isCurrent = lag.isCurrent || lag.sampleIndex != 0 && waited <= recoveredApplyLag+n.options.Timing.HeartbeatInterval
 		lag.isStale = waited > staleApplyLag
-		lag.sampleIndex, lag.sampledAt = max(n.detector.primaryCommit, n.progress.commitIndex), n.now
+		lag.sampleIndex, lag.sampledAt = max(n.following.primaryCommit, n.progress.commitIndex), n.now
 	}
 }
 

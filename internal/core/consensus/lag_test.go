@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 func TestReplicaIsStaleOnlyWhileItIsSecondsBehind(t *testing.T) {
 	n := &Node{}
 	require.True(t, n.IsStale(), "a recovering replica")
-	n.recovery.phase = peerwire.Phase_PHASE_CAUGHT_UP
+	n.rejoin.Finish()
 	n.progress.commitIndex = 1
 	n.measureLag()
 	for index, step := range []struct {

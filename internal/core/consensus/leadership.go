@@ -3,6 +3,9 @@ package consensus
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
@@ -11,9 +14,9 @@ const maxReplicationDelay = 2 * time.Second
 
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
-	lease      masterLease
-	followers  map[uint64]*follower
-	admissions map[string]admission
+	lease     masterLease
+	followers map[uint64]*follower
+	rejoins   map[string]rejoinRequest
 	// startSequence is this replica's status sequence at its election.
 	startSequence uint64
 	// hasCommitted is set once an entry of this term is delivered, and with it all earlier entries.
@@ -32,7 +35,7 @@ type leadership struct {
 	// activeAt is the time of the latest RecordActivity.
 	activeAt time.Duration
 
-	confirmedAt, commitProgressAt awakeTime
+	confirmedAt, commitProgressAt timing.AwakeTime
 	lastCommitIndex               uint64
 	nextProbe                     time.Duration
 	times                         ElectionTimes
@@ -42,9 +45,9 @@ type leadership struct {
 type follower struct {
 	answeredRound RoundID
 	peakGap       time.Duration
-	repliedAt     awakeTime
+	repliedAt     timing.AwakeTime
 	caughtUp      bool
-	load          candidateLoad
+	load          electorate.Load
 	// match is the library's Progress.Match at the latest round. isStalled says that it had not
 	// advanced since the round before although entries were outstanding, or that the library was
 	// probing the follower or sending it a snapshot.
@@ -54,7 +57,8 @@ type follower struct {
 	// isCurrent says that match has reached what was committed one probe interval earlier.
 	isCurrent   bool
 	probeCommit uint64
-	// The follower has stored every entry that was committed at currentAt. sampleIndex was the commit index at sampledAt.
+	// The follower has stored every entry that was committed at currentAt. sampleIndex was the commit index at
+	// sampledAt.
 	currentAt, sampledAt time.Duration
 	sampleIndex          uint64
 
@@ -89,12 +93,13 @@ func (n *Node) updateRole(isLeader bool) {
 	}
 	n.election.times.Elected = n.now
 	n.leadership = &leadership{
-		followers: map[uint64]*follower{}, admissions: map[string]admission{}, startSequence: n.exchange.sequence,
-		proposedIndex: n.progress.last.index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake, times: n.election.times,
+		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
+		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
+		times: n.election.times,
 	}
-	n.detector.primary, n.detector.lastPrimary = nil, nil
+	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()
-	n.admit(logPosition{term: n.progress.term})
+	n.admit(logposition.Position{Term: n.progress.term})
 	n.startRound()
 	n.options.Logger.Info("became primary", "term", n.progress.term)
 }
@@ -112,12 +117,15 @@ func (n *Node) RecordActivity() {
 // Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
 // false on a backup, during a transfer, and while too many entries are unapplied.
 func (n *Node) Propose(data []byte) bool {
-	if n.leadership == nil || !n.raft.Propose(data) {
+	if n.leadership == nil {
 		return false
 	}
-	n.leadership.proposedIndex++
-	n.leadership.needsCommitRecord = false
-	return true
+	isProposed := n.raft.Propose(data)
+	if isProposed {
+		n.leadership.proposedIndex++
+		n.leadership.needsCommitRecord = false
+	}
+	return isProposed
 }
 
 // GetProposedIndex returns the index of the primary's last entry.
@@ -133,15 +141,15 @@ func (n *Node) CountUncommitted() uint64 {
 
 func (n *Node) tickPrimary() {
 	l := n.leadership
-	if n.progress.commitIndex != l.lastCommitIndex || n.progress.commitIndex == n.progress.last.index {
+	if n.progress.commitIndex != l.lastCommitIndex || n.progress.commitIndex == n.progress.last.Index {
 		l.lastCommitIndex, l.commitProgressAt = n.progress.commitIndex, n.awake
 	}
 	switch {
-	case n.awake.sub(l.confirmedAt) > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.getStatusInterval()):
+	case n.awake.Sub(l.confirmedAt) > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.directory.GetStatusInterval()):
 		n.stepDown("no majority answers")
 	case n.isDiskStalled():
 		n.Resign("the disk is stalled")
-	case n.awake.sub(l.commitProgressAt) > commitStallTimeout+diskStallTimeout+4*n.getQuorumWriteLatency():
+	case n.awake.Sub(l.commitProgressAt) > commitStallTimeout+diskStallTimeout+4*n.getQuorumWriteLatency():
 		n.recordAwaitedPeers()
 		n.Resign("entries do not commit")
 	}
@@ -151,7 +159,7 @@ func (n *Node) tickPrimary() {
 	n.startRound()
 	n.continueTransfer()
 	if n.now >= l.nextProbe {
-		l.nextProbe = n.now + n.getStatusInterval()
+		l.nextProbe = n.now + n.directory.GetStatusInterval()
 		n.probeMembers()
 		n.updateCommonGap()
 		n.updateReplicatedIndex()
@@ -167,8 +175,8 @@ func (n *Node) probeMembers() {
 		follower.isCurrent = progress.Match >= follower.probeCommit && progress.IsReplicating
 		follower.probeCommit = n.progress.commitIndex
 	})
-	for _, member := range n.configuration.membership.Members {
-		receiver := n.directory.peerByName[member.Name]
+	for _, member := range n.configuration.Membership.Members {
+		receiver := n.directory.GetPeer(member.Name)
 		if receiver != nil && !n.isReachable(member.VoterId) && !n.isReachable(member.LearnerId) {
 			n.sendStatus(receiver, false)
 		}
@@ -179,7 +187,7 @@ func (n *Node) probeMembers() {
 func (n *Node) isReachable(raftID uint64) bool {
 	known := n.leadership.followers[raftID]
 	return raftID == n.identity.RaftId ||
-		known != nil && known.answeredRound != 0 && n.awake.sub(known.repliedAt) < 2*n.SilenceTimeout()
+		known != nil && known.answeredRound != 0 && n.awake.Sub(known.repliedAt) < 2*n.SilenceTimeout()
 }
 
 // isHealthy reports whether raftID is the primary, or a reachable, caught-up replica that has a working
@@ -194,7 +202,8 @@ func (n *Node) measureReplicationDelay(f *follower) {
 	}
 }
 
-// isDependable reports whether commits could wait for raftID: it is healthy, and has no backlog, as it can after a partition.
+// isDependable reports whether commits could wait for raftID: it is healthy, and has no backlog, as it can after a
+// partition.
 func (n *Node) isDependable(raftID uint64) bool {
 	return n.isHealthy(raftID) && n.hasEntriesCommittedAt(raftID, n.now-maxReplicationDelay)
 }
@@ -208,13 +217,13 @@ func (n *Node) hasEntriesCommittedAt(raftID uint64, instant time.Duration) bool 
 func (n *Node) IsCatchingUp(raftID uint64) bool { return n.isReachable(raftID) && !n.isHealthy(raftID) }
 
 // ReportDelay returns how long the primary can take to learn that a healthy backup has applied a committed entry.
-func (n *Node) ReportDelay() time.Duration { return statusInterval + n.detector.roundTrip }
+func (n *Node) ReportDelay() time.Duration { return timing.StatusInterval + n.detector.RoundTrip() }
 
 // Resign makes a primary with a local fault step down and leave the election to the others.
 func (n *Node) Resign(cause string) {
 	if n.leadership != nil {
-		timing := n.options.Timing
-		n.election.resignedUntil = n.now + max(timing.SilenceTimeout, timing.MaxSilenceTimeout) + resignationPeriod
+		settings := n.options.Timing
+		n.election.resignedUntil = n.now + max(settings.SilenceTimeout, settings.MaxSilenceTimeout) + resignationPeriod
 		n.stepDown(cause)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -32,74 +33,82 @@ func (n *Node) LatestRound() RoundID { return n.leadership.lease.latestRound }
 func (n *Node) holdsLease() bool {
 	l := n.leadership
 	// The start time of a round can be ahead of a stopped clock, so even a lease of 0 could appear to last.
-	return n.options.Timing.MasterLease > 0 && !l.lease.forfeited && !l.changingConfiguration && !n.configuration.isJoint() &&
-		l.lease.confirmedRound > l.lease.voidRound &&
+	return n.options.Timing.MasterLease > 0 && !l.lease.forfeited && !l.changingConfiguration &&
+		!n.configuration.IsJoint() && l.lease.confirmedRound > l.lease.voidRound &&
 		n.now < l.lease.confirmedRound.getStartTime()+clock.SubtractDriftMargin(n.options.Timing.MasterLease)
 }
 
 func (n *Node) startRound() {
 	lease := &n.leadership.lease
 	lease.latestRound = max(RoundID(n.now), lease.latestRound+1)
-	idleDelay := n.options.Timing.getIdleDelay(n.now - n.leadership.activeAt)
+	idleDelay := n.options.Timing.GetIdleDelay(n.now - n.leadership.activeAt)
 	n.nextTick = n.now + n.options.Timing.HeartbeatInterval + idleDelay
 	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
 		follower.isStalled = !progress.IsReplicating ||
-			progress.Match == follower.match && progress.Match < n.progress.last.index
+			progress.Match == follower.match && progress.Match < n.progress.last.Index
 		follower.match = progress.Match
 		n.measureReplicationDelay(follower)
-		receiver := n.directory.findPeer(raftID)
+		receiver := n.directory.FindPeer(raftID)
 		if receiver == nil {
 			return
 		}
 		// The term stays 0 for an entry that is truncated, or not yet written, here.
 		matchTerm, _ := n.log.Term(progress.Match)
-		n.send(receiver, &peerwire.PeerMessage{Heartbeat: &peerwire.Heartbeat{
-			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
-			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
-			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
-			IdleDelayNs: int64(idleDelay), StableTimeNs: int64(n.detector.stableTime), Truncated: n.getTruncatedEntryToAnnounce(matchTerm),
-		}})
+		heartbeat := &peerwire.Heartbeat{
+			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), IdleDelayNs: int64(idleDelay),
+			LeaseNs: int64(n.options.Timing.MasterLease), Commit: n.progress.commitIndex,
+			MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
+			ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
+			Truncated:  n.getTruncatedEntryToAnnounce(matchTerm),
+		}
+		n.detector.AddMeasurements(heartbeat)
+		n.send(receiver, &peerwire.PeerMessage{Heartbeat: heartbeat})
 	})
 	n.updateConfirmedRound()
 }
 
 func (n *Node) updateConfirmedRound() {
 	l := n.leadership
-	confirmed := RoundID(n.configuration.voters.getMajorityValue(func(raftID uint64) uint64 {
+	confirmed := RoundID(n.configuration.Voters.GetMajorityValue(func(raftID uint64) uint64 {
 		if raftID == n.identity.RaftId {
 			return uint64(l.lease.latestRound)
 		}
 		return uint64(l.getFollower(raftID).answeredRound)
 	}))
 	if confirmed > l.lease.confirmedRound {
-		n.detector.stableTime += n.awake.sub(l.confirmedAt)
+		n.detector.RecordQuorum(n.awake.Sub(l.confirmedAt), n.now-confirmed.getStartTime())
 		l.lease.confirmedRound, l.confirmedAt = confirmed, n.awake
-		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed.getStartTime(), n.SilenceTimeout()))
 	}
 }
 
 func (n *Node) receiveHeartbeat(sender *peer, heartbeat *peerwire.Heartbeat) {
-	if heartbeat.To != n.identity.RaftId || n.now < sender.downUntil || !n.acceptsTerm(heartbeat.Term) {
+	if heartbeat.To != n.identity.RaftId || n.now < sender.State.downUntil {
+		return
+	}
+	n.maybeAdmitInColdStart(heartbeat.Term)
+	if !n.rejoin.IsAdmitted() {
 		return
 	}
 	if heartbeat.Term < n.progress.term {
 		n.send(sender, &peerwire.PeerMessage{HeartbeatReply: &peerwire.HeartbeatReply{Term: n.progress.term}})
 		return
 	}
-	if n.detectHeartbeatConflict(heartbeat) {
+	hasConflict := n.detectHeartbeatConflict(heartbeat)
+	if hasConflict {
 		return
 	}
 	commitIndex, isIntact := n.verifyMatch(heartbeat)
 	if !isIntact {
 		n.ReportDataLoss("the log lacks acknowledged entry %d of term %d; its last index is %d",
-			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.index)
+			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.Index)
 		return
 	}
-	n.recordAnnouncedCommit(heartbeat.Term, heartbeat.Commit)
-	n.raft.FollowLeader(sender.raftID, heartbeat.Term, max(commitIndex, n.findTruncatedCommitIndex(heartbeat.Truncated)))
+	n.superseded.RecordAnnouncedCommit(heartbeat.Term, heartbeat.Commit)
+	n.raft.FollowLeader(sender.RaftID, heartbeat.Term,
+		max(commitIndex, n.findTruncatedCommitIndex(heartbeat.Truncated)))
 	n.drainRaft()
 	if n.leadership != nil {
-		invariant.Fail("%s is also the primary of term %d", sender.name, heartbeat.Term)
+		invariant.Fail("%s is also the primary of term %d", sender.Name, heartbeat.Term)
 	}
 	// A vote that is still held is for this term or an earlier one, and can no longer matter.
 	n.election.heldVotes = nil
@@ -108,7 +117,8 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *peerwire.Heartbeat) {
 	n.trustPrimary(sender, heartbeat)
 	n.send(sender, &peerwire.PeerMessage{HeartbeatReply: &peerwire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
-		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.getExpectedGap()),
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
+		PeakGapNs: int64(n.detector.GetExpectedGap()),
 	}})
 }
 
@@ -122,22 +132,23 @@ func (n *Node) getTruncatedEntryToAnnounce(matchTerm uint64) *peerwire.LogPositi
 	return &peerwire.LogPosition{Term: term, Index: index}
 }
 
-// findTruncatedCommitIndex returns the last index if the log is a prefix of that up to the committed entry truncated, or else 0.
-// No append can commit those entries, and their checksums can decide a dispute that blocks the snapshot.
+// findTruncatedCommitIndex returns the last index if the log is a prefix of that up to the committed entry truncated,
+// or else 0. No append can commit those entries, and their checksums can decide a dispute that blocks the snapshot.
 func (n *Node) findTruncatedCommitIndex(truncated *peerwire.LogPosition) uint64 {
 	if truncated == nil {
 		return 0
 	}
-	if n.drainRaft(); n.progress.last.term != truncated.Term || n.progress.last.index > truncated.Index {
+	n.drainRaft()
+	if n.progress.last.Term != truncated.Term || n.progress.last.Index > truncated.Index {
 		return 0
 	}
-	return n.progress.last.index
+	return n.progress.last.Index
 }
 
 // verifyMatch checks that the log still holds the last entry that this Raft ID acknowledged to the
 // primary, which the library takes on trust. It returns the index that the heartbeat may commit.
 func (n *Node) verifyMatch(heartbeat *peerwire.Heartbeat) (commitIndex uint64, isIntact bool) {
-	if heartbeat.MatchIndex > n.progress.last.index {
+	if heartbeat.MatchIndex > n.progress.last.Index {
 		return 0, false
 	}
 	if heartbeat.MatchIndex <= n.progress.commitIndex || heartbeat.MatchTerm == 0 {
@@ -153,17 +164,18 @@ func (n *Node) receiveHeartbeatReply(sender *peer, message *peerwire.PeerMessage
 	if n.leadership == nil || reply.Term != n.progress.term || reply.Round == 0 || !n.AcceptsHeartbeatReply(message) {
 		return
 	}
-	follower := n.leadership.followers[sender.raftID]
+	follower := n.leadership.followers[sender.RaftID]
 	if follower == nil || RoundID(reply.Round) <= follower.answeredRound {
 		return
 	}
 	follower.answeredRound, follower.repliedAt, follower.caughtUp = RoundID(reply.Round), n.awake, reply.CaughtUp
-	follower.load, follower.peakGap = candidateLoad{reply.Lagging, reply.ConnectionCount}, time.Duration(reply.PeakGapNs)
+	follower.load = electorate.Load{IsLagging: reply.Lagging, ConnectionCount: reply.ConnectionCount}
+	follower.peakGap = time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
 	if follower.isStalled && n.now >= follower.nextRetry {
 		// The library answers each heartbeat response with an append of up to 256 KiB. A moving
 		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
 		follower.nextRetry = n.now + appendRetryInterval
-		n.raft.RetryAppend(sender.raftID)
+		n.raft.RetryAppend(sender.RaftID)
 	}
 }

@@ -3,19 +3,20 @@ package consensus
 import (
 	"slices"
 
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// The lineage of a cell lets a running client tell a restored copy of its cell from an unrelated cell. It passes from the
-// Genesis of a cell through a backup file and the restored state to the Genesis of the successor.
+// The lineage of a cell lets a running client tell a restored copy of its cell from an unrelated cell. It passes from
+// the Genesis of a cell through a backup file and the restored state to the Genesis of the successor.
 
 // maxAncestorCount bounds the size of a GatewayStatus. It holds the IDs of at least ten cells with five voters.
 const maxAncestorCount = 128
 
 // ListAliasIDs returns GatewayStatus.AliasIds of the cell of genesis. membership may be nil.
 func ListAliasIDs(genesis *peerwire.Genesis, membership *peerwire.Membership) []uint64 {
-	return appendMissingIDs(listVoterIDs(genesis.GetMembership()), listVoterIDs(membership))
+	return appendMissingIDs(raftconfig.ListVoterIDs(genesis.GetMembership()), raftconfig.ListVoterIDs(membership))
 }
 
 // ListLineageIDs returns the IDs of the cell of genesis and of its ancestors, or none if genesis is nil.
@@ -23,7 +24,7 @@ func ListLineageIDs(genesis *peerwire.Genesis) []uint64 {
 	if genesis == nil {
 		return nil
 	}
-	return slices.Concat([]uint64{genesis.CellId}, listVoterIDs(genesis.Membership), genesis.AncestorIds)
+	return slices.Concat([]uint64{genesis.CellId}, raftconfig.ListVoterIDs(genesis.Membership), genesis.AncestorIds)
 }
 
 // EncodeRestoredConfiguration returns StoredState.Configuration for the state that is restored from a backup file with

@@ -7,15 +7,16 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // An unverified voter refuses every log that is less current than one of which it has heard. If the holder of that log
-// reaches too few voters to win, it would block the cold start of the others. It therefore copies its additional entries
-// to the voters that it reaches, and one of them wins. A log only grows by that, and nothing is acknowledged or committed.
-// A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to continue.
-// A verified voter gets a copy only on request, so that ordinary elections and partitions cause none.
+// reaches too few voters to win, it would block the cold start of the others. It therefore copies its additional
+// entries to the voters that it reaches, and one of them wins. A log only grows by that, and nothing is acknowledged or
+// committed. A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to
+// continue. A verified voter gets a copy only on request, so that ordinary elections and partitions cause none.
 const (
 	// logSuffixType is the message type of such a copy. Earlier releases ignore it. Without entries it requests a copy
 	// for the candidate whose Raft ID is in its context, which the reply repeats, or without a context for its sender.
@@ -32,13 +33,14 @@ type sentSuffix struct {
 
 // suffixRequest holds the arguments of a call of sendLogSuffix that waits for a read of the log.
 type suffixRequest struct {
-	after   logPosition
+	after   logposition.Position
 	context []byte
 }
 
 func (n *Node) maySendLogSuffix() bool {
-	return n.isElecting() && !n.IsWriting() && n.now >= n.recovery.absentVoterDeadline && n.getDiskTrust() != peerwire.DiskTrust_DISK_OUTDATED &&
-		!n.getElectionVoters().hasTrustedQuorum(n.collectElectorate().getTrust)
+	return n.isElecting() && !n.IsWriting() && n.now >= n.election.absentVoterDeadline &&
+		n.rejoin.GetDiskTrust() != peerwire.DiskTrust_DISK_OUTDATED &&
+		!n.collectElectorate().HasTrustedQuorum(n.getElectionVoters())
 }
 
 func (n *Node) maybeSendLogSuffixes() {
@@ -46,69 +48,76 @@ func (n *Node) maybeSendLogSuffixes() {
 	if !n.maySendLogSuffix() {
 		return
 	}
-	for _, receiver := range n.directory.peers {
-		status := n.getCurrentStatus(receiver)
+	for _, receiver := range n.directory.Peers() {
+		status := n.directory.GetCurrentStatus(receiver)
 		if !status.GetElecting() || status.DiskTrust == peerwire.DiskTrust_DISK_VERIFIED || !n.mayBeVoter(receiver) ||
-			receiver.sentSuffix.index == status.LastIndex && n.now < receiver.sentSuffix.retryAt {
+			receiver.State.sentSuffix.index == status.LastIndex && n.now < receiver.State.sentSuffix.retryAt {
 			continue
 		}
-		n.sendLogSuffix(receiver, logPosition{status.LastTerm, status.LastIndex}, nil)
+		n.sendLogSuffix(receiver, logposition.GetLast(status), nil)
 	}
 }
 
-// maybeRequestOwnLogSuffixes is for a verified voter in a cold start that needs unverified ones. A more current log keeps
-// it from campaigning, and its own can keep the others from it.
+// maybeRequestOwnLogSuffixes is for a verified voter in a cold start that needs unverified ones. A more current log
+// keeps it from campaigning, and its own can keep the others from it.
 func (n *Node) maybeRequestOwnLogSuffixes() {
-	if !n.isElecting() || n.getDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED || n.now < n.exchange.nextSuffixRequest {
+	if !n.isElecting() || n.rejoin.GetDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED ||
+		n.now < n.exchange.nextSuffixRequest {
 		return
 	}
-	if electors, voters := n.collectElectorate(), n.getElectionVoters(); voters.contains(n.identity.RaftId) &&
-		voters.getSurplus(electors.selectVerified().contains) < 0 && voters.hasTrustedQuorum(electors.getTrust) {
+	if electors, voters := n.collectElectorate(), n.getElectionVoters(); voters.Contains(n.identity.RaftId) &&
+		!voters.HasQuorum(electors.SelectVerified().Contains) && electors.HasTrustedQuorum(voters) {
 		n.exchange.nextSuffixRequest = n.now + logSuffixRetryInterval
 		n.requestLogSuffixes(n.identity.RaftId, n.progress.last)
 	}
 }
 
-// requestLogSuffixes asks the voters whose logs are more current than candidate, that of candidateID, for their additional entries.
-func (n *Node) requestLogSuffixes(candidateID uint64, candidate logPosition) {
+// requestLogSuffixes asks the voters whose logs are more current than candidate, that of candidateID, for their
+// additional entries.
+func (n *Node) requestLogSuffixes(candidateID uint64, candidate logposition.Position) {
 	var context []byte
 	if candidateID != n.identity.RaftId {
 		context = encodeNonce(candidateID)
 	}
-	for _, holder := range n.directory.peers {
-		if n.getCurrentStatus(holder).GetElecting() && n.mayBeVoter(holder) && holder.reportedLog.last.compare(candidate) > 0 {
+	for _, holder := range n.directory.Peers() {
+		if n.directory.GetCurrentStatus(holder).GetElecting() && n.mayBeVoter(holder) &&
+			holder.ReportedLog.Last.Compare(candidate) > 0 {
 			n.send(holder, raftadapter.EncodeMessage(&raftpb.Message{
-				Type: logSuffixType.Enum(), To: &holder.raftID, LogTerm: &candidate.term, Index: &candidate.index, Context: context,
+				Type: logSuffixType.Enum(), To: &holder.RaftID, LogTerm: &candidate.Term, Index: &candidate.Index,
+				Context: context,
 			}))
 		}
 	}
 }
 
 // sendLogSuffix does nothing unless the log continues the one that ends at after.
-func (n *Node) sendLogSuffix(receiver *peer, after logPosition, context []byte) {
-	if term, err := n.log.Term(after.index); err != nil || term != after.term || after.index >= n.progress.last.index {
+func (n *Node) sendLogSuffix(receiver *peer, after logposition.Position, context []byte) {
+	if term, err := n.log.Term(after.Index); err != nil || term != after.Term || after.Index >= n.progress.last.Index {
 		return
 	}
-	low, high := after.index+1, n.progress.last.index+1
+	low, high := after.Index+1, n.progress.last.Index+1
 	entries, _ := n.log.CachedEntries(low, high, raftadapter.MaxInflightBytes)
 	if len(entries) == 0 {
 		entries = n.readEvictedEntries(low, high, raftadapter.MaxInflightBytes)
 	}
 	if len(entries) == 0 {
-		receiver.pendingSuffix = &suffixRequest{after, slices.Clone(context)}
+		receiver.State.pendingSuffix = &suffixRequest{after, slices.Clone(context)}
 		return
 	}
-	receiver.sentSuffix = sentSuffix{after.index, n.now + logSuffixRetryInterval}
+	receiver.State.sentSuffix = sentSuffix{after.Index, n.now + logSuffixRetryInterval}
 	n.send(receiver, raftadapter.EncodeMessage(&raftpb.Message{
-		Type: logSuffixType.Enum(), To: &receiver.raftID, LogTerm: &after.term, Index: &after.index, Entries: entries, Context: context,
+		Type: logSuffixType.Enum(), To: &receiver.RaftID, LogTerm: &after.Term, Index: &after.Index, Entries: entries,
+		Context: context,
 	}))
 }
 
-// sendPendingLogSuffixes is called after a read of the entries from index low. They can expire before a request is repeated.
+// sendPendingLogSuffixes is called after a read of the entries from index low. They can expire before a request is
+// repeated.
 func (n *Node) sendPendingLogSuffixes(low uint64) {
-	for _, receiver := range n.directory.peers {
-		if pending := receiver.pendingSuffix; pending != nil && pending.after.index+1 == low {
-			if receiver.pendingSuffix = nil; n.maySendLogSuffix() {
+	for _, receiver := range n.directory.Peers() {
+		if pending := receiver.State.pendingSuffix; pending != nil && pending.after.Index+1 == low {
+			receiver.State.pendingSuffix = nil
+			if n.maySendLogSuffix() {
 				n.sendLogSuffix(receiver, pending.after, pending.context)
 			}
 		}
@@ -118,8 +127,8 @@ func (n *Node) sendPendingLogSuffixes(low uint64) {
 func (n *Node) receiveLogSuffix(message *raftpb.Message) {
 	switch {
 	case len(message.Entries) == 0:
-		if requester := n.directory.findPeer(message.GetFrom()); requester != nil && n.maySendLogSuffix() {
-			n.sendLogSuffix(requester, logPosition{message.GetLogTerm(), message.GetIndex()}, message.Context)
+		if requester := n.directory.FindPeer(message.GetFrom()); requester != nil && n.maySendLogSuffix() {
+			n.sendLogSuffix(requester, logposition.GetLogEnd(message), message.Context)
 		}
 	case len(message.Context) == binary.Size(n.identity.RaftId):
 		message.To, message.Context = new(binary.BigEndian.Uint64(message.Context)), nil
@@ -138,7 +147,12 @@ func (n *Node) appendLogSuffix(message *raftpb.Message) {
 	if !n.isElecting() || len(message.Entries) == 0 {
 		return
 	}
-	if n.drainRaft(); n.progress.last == (logPosition{message.GetLogTerm(), message.GetIndex()}) && !n.detectSupersedingEntry(message.Entries) {
+	n.drainRaft()
+	if n.progress.last != logposition.GetLogEnd(message) {
+		return
+	}
+	isSuperseded := n.detectSupersedingEntry(message.Entries)
+	if !isSuperseded {
 		n.options.Logger.Info("copying entries from a voter that cannot be elected", "entry_count", len(message.Entries))
 		n.raiseTerm(message.Entries[len(message.Entries)-1].GetTerm())
 		n.election.votes = nil

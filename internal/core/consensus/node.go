@@ -1,20 +1,36 @@
-// Package consensus drives the Raft library and adds what it lacks: failure detection, elections
-// without split votes, the master lease, admission after every start, cold start, bootstrap and
-// self-repair. It performs no I/O and reads no clock: time and randomness are inputs.
+// Package consensus drives the Raft library and adds what it lacks: failure detection, elections without split votes,
+// the master lease, the rejoin after every start, cold start, bootstrap and self-repair. It performs no I/O and reads
+// no clock: time and randomness are inputs, and it touches the world only through Effects.
+//
+// Node handles the messages, and is the only caller of the Raft library. The rules and tables that need neither are
+// its subpackages, none of which imports this one:
+//
+//   - recovery: disk trust, the rejoin, incarnations and the trusted quorum
+//   - electorate: the order of the candidates
+//   - detector: the silence timeout
+//   - directory: the addresses and the latest statuses of the peers
+//   - raftconfig: the membership, and majorities of its voters
+//   - logcache: entries that were read from the disk
+//   - logposition and timing: the values that these share
 package consensus
 
 import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/detector"
+	"github.com/rookline/lockcell/internal/core/consensus/directory"
+	"github.com/rookline/lockcell/internal/core/consensus/logcache"
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
+	"github.com/rookline/lockcell/internal/core/consensus/recovery"
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -85,26 +101,25 @@ type Node struct {
 	identity *peerwire.Identity
 	nonce    uint64
 	log      raftlog.MemoryView
-	logReads logReads
+	logCache logcache.Cache
 	raft     *raftadapter.Raft
 
 	now, nextTick time.Duration
-	awake         awakeTime
+	awake         timing.AwakeTime
 
 	progress      logProgress
 	early         earlyAppends
 	delivery      delivery
 	lag           lagMonitor
-	configuration configuration
-	directory     directory
+	configuration raftconfig.Configuration
+	directory     directory.Directory[peerState]
 	exchange      exchange
-	recovery      recovery
-	incarnations  incarnations
-	fencing       fencing
-	// storedFences are those of the log once its pending writes have finished.
-	storedFences Fences
-	detector     detector
-	election     election
+	rejoin        recovery.Rejoin
+	incarnations  recovery.Incarnations
+	superseded    recovery.SupersededTable
+	detector      detector.Detector
+	following     following
+	election      election
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
@@ -119,7 +134,7 @@ type Node struct {
 
 // NewNode starts a replica's consensus at the clock reading now.
 func NewNode(options Options, stored StoredState, effects Effects, now time.Duration) (*Node, error) {
-	options.Timing = options.Timing.scaleForCell(len(options.Peers))
+	options.Timing = options.Timing.ScaleForCell(len(options.Peers))
 	n := &Node{
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
@@ -129,31 +144,30 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		earlierCounterOffset: stored.EarlierCounterOffset,
 		ancestorIDs:          listStoredAncestorIDs(stored.Configuration),
 	}
-	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout
+	n.detector = detector.New(options.Timing)
+	n.logCache = logcache.New(stored.Log, effects.ReadLog)
 	n.election.promiseUntil = now + MaxMasterLease
 	n.election.notBefore = n.election.promiseUntil
-	n.recovery.diskTrust, n.recovery.absentVoterDeadline = stored.DiskTrust, now+absentVoterTimeout
-	if stored.Identity.GetGenesis() != nil {
-		n.recovery.phase = peerwire.Phase_PHASE_RECOVERING
-		if defect.IsEnabled(defect.SkipAdmission) {
-			n.recovery.phase = peerwire.Phase_PHASE_CAUGHT_UP
-		}
-	}
-	n.incarnations.undelivered = stored.Incarnations
-	if err := n.restoreFences(); err != nil {
+	n.election.absentVoterDeadline = now + absentVoterTimeout
+	n.rejoin = recovery.NewRejoin(stored.Identity.GetGenesis() != nil, stored.DiskTrust)
+	n.incarnations = recovery.NewIncarnations(&n.configuration, stored.Incarnations)
+	var err error
+	n.superseded, err = recovery.DecodeSupersededTable(stored.Log.VoteMetadata())
+	if err != nil {
 		return nil, err
 	}
-	n.initializeDirectory()
+	n.directory = directory.New[peerState](options.Name, n.nonce, effects.SetPeers)
+	n.directory.Advance(now)
+	n.directory.SetAddresses(maps.Clone(options.Peers))
 	if err := n.restoreConfiguration(stored.Configuration); err != nil {
 		return nil, err
 	}
 	if err := n.restoreProgress(stored.AppliedIndex); err != nil {
 		return nil, err
 	}
-	var err error
 	n.raft, err = raftadapter.New(raftadapter.Config{
 		RaftID: n.identity.GetRaftId(), Term: n.progress.term, CommitIndex: n.progress.commitIndex, AppliedIndex: stored.AppliedIndex,
-		Configuration: n.configuration.raft, Log: n.log,
+		Configuration: n.configuration.Raft, Log: n.log,
 		ReadEvictedEntries: n.readEvictedEntries, CountOrdinaryEntries: n.countOrdinaryEntries, GetSnapshotIndex: n.getSnapshotIndex,
 	})
 	if err != nil {
@@ -167,8 +181,9 @@ func NewRandomID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
 
 // Advance sets the time.
 func (n *Node) Advance(now time.Duration) {
-	n.awake = n.awake.add(min(now-n.now, max(n.nextTick-n.now, 0)+2*n.options.Timing.HeartbeatInterval))
+	n.awake = n.awake.Add(min(now-n.now, max(n.nextTick-n.now, 0)+2*n.options.Timing.HeartbeatInterval))
 	n.now = now
+	n.directory.Advance(now)
 }
 
 // Step processes a consensus message from the replica called name.
@@ -180,11 +195,11 @@ func (n *Node) Step(name string, message *peerwire.PeerMessage) {
 		n.receiveStatus(name, message)
 		return
 	}
-	sender := n.directory.peerByName[name]
+	sender := n.directory.GetPeer(name)
 	if sender == nil || message.CellId != n.CellID() {
 		return
 	}
-	sender.raftID, sender.expiresAt = message.FromId, n.now+nonMemberLifetime
+	n.directory.RecordMessage(sender, message.FromId)
 	switch {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
@@ -203,7 +218,8 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *peerwire.Pee
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp:
-		if !n.acceptsTerm(message.GetTerm()) {
+		n.maybeAdmitInColdStart(message.GetTerm())
+		if !n.rejoin.IsAdmitted() {
 			return
 		}
 		n.recordAppend(message.GetTerm())
@@ -215,7 +231,10 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *peerwire.Pee
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		n.receiveVoteRequest(message, encoded.Raft)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		n.receiveVoteResponse(answer{message, encoded.Raft.DiskTrust, encoded.Incarnation, encoded.Raft.Fences})
+		n.receiveVoteResponse(recovery.Answer{
+			Message: message, Trust: encoded.Raft.DiskTrust,
+			Incarnation: encoded.Incarnation, Superseded: encoded.Raft.Fences,
+		})
 	case raftpb.MsgTimeoutNow:
 		n.receiveTransfer(message)
 	case logSuffixType:
@@ -251,13 +270,13 @@ func (n *Node) Flush() {
 	n.drainRaft()
 	if n.now >= n.nextTick {
 		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
-		n.expireNonMembers()
+		n.directory.ExpireNonMembers()
 		n.maybeSendLogSuffixes()
 		if n.leadership != nil {
 			n.tickPrimary()
 		}
 	}
-	n.logReads = slices.DeleteFunc(n.logReads, n.isLogReadObsolete)
+	n.logCache.RemoveObsoleteReads(n.awake)
 	n.measureLag()
 	n.checkSilence()
 	n.releaseVotes()
@@ -265,9 +284,11 @@ func (n *Node) Flush() {
 	n.drainRaft()
 	n.maybeDeliverUnsynced()
 	n.maybeBroadcastStatus()
-	if p := &n.progress; n.stopReason == nil && (p.appliedIndex > p.deliveredIndex || p.deliveredIndex > p.commitIndex || p.commitIndex > p.last.index) {
+	p := &n.progress
+	if n.stopReason == nil && (p.appliedIndex > p.deliveredIndex || p.deliveredIndex > p.commitIndex ||
+		p.commitIndex > p.last.Index) {
 		invariant.Fail("applied index %d, delivered index %d, commit index %d and last index %d are not in order",
-			p.appliedIndex, p.deliveredIndex, p.commitIndex, p.last.index)
+			p.appliedIndex, p.deliveredIndex, p.commitIndex, p.last.Index)
 	}
 }
 
@@ -280,8 +301,8 @@ func (n *Node) NextWakeup() time.Duration {
 	if n.election.campaignAt > n.now {
 		wakeup = min(wakeup, n.election.campaignAt)
 	}
-	if n.detector.primary != nil {
-		wakeup = min(wakeup, n.now+n.SilenceTimeout()-n.awake.sub(n.detector.silentSince))
+	if n.following.primary != nil {
+		wakeup = min(wakeup, n.now+n.SilenceTimeout()-n.detector.GetSilence(n.awake))
 	}
 	return wakeup
 }
@@ -301,5 +322,5 @@ func (n *Node) CellID() uint64 { return n.identity.GetGenesis().GetCellId() }
 
 func (n *Node) send(receiver *peer, message *peerwire.PeerMessage) {
 	message.CellId, message.FromId, message.Incarnation = n.CellID(), n.identity.RaftId, n.getOwnIncarnation()
-	n.effects.Send(receiver.name, message)
+	n.effects.Send(receiver.Name, message)
 }

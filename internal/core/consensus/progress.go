@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,21 +8,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
-// logPosition orders logs as Raft's election rule does.
-type logPosition struct{ term, index uint64 }
-
-func (p logPosition) compare(other logPosition) int {
-	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
-}
-
 // logProgress follows entries through the local log, the commit and the state machine.
-// Invariant: appliedIndex <= deliveredIndex <= commitIndex <= last.index.
+// Invariant: appliedIndex <= deliveredIndex <= commitIndex <= last.Index.
 type logProgress struct {
 	term        uint64
-	last        logPosition
+	last        logposition.Position
 	commitIndex uint64
 	// storedCommitIndex is the commit index that the log held at this start.
 	storedCommitIndex uint64
@@ -32,7 +26,7 @@ type logProgress struct {
 	// replicatedIndex is the last index that every answering member has stored, according to the primary.
 	replicatedIndex uint64
 	// acknowledged is the term and index of the latest acknowledgement, sent at acknowledgedAt.
-	acknowledged   logPosition
+	acknowledged   logposition.Position
 	acknowledgedAt time.Duration
 
 	// hardState is the latest message of the library that has a hard state. isCommitUnwritten says that its
@@ -41,7 +35,7 @@ type logProgress struct {
 	isCommitUnwritten bool
 	pendingWriteCount int
 	// writeProgressAt and applyProgressAt are the times at which pending work last started or moved.
-	writeProgressAt, applyProgressAt awakeTime
+	writeProgressAt, applyProgressAt timing.AwakeTime
 	writeLatency                     time.Duration
 }
 
@@ -54,7 +48,7 @@ func (n *Node) restoreProgress(appliedIndex uint64) error {
 	hardState := n.log.HardState()
 	n.delivery.completedIndex = appliedIndex
 	n.progress = logProgress{
-		term: max(hardState.GetTerm(), lastTerm), last: logPosition{lastTerm, lastIndex},
+		term: max(hardState.GetTerm(), lastTerm), last: logposition.Position{Term: lastTerm, Index: lastIndex},
 		// A change of the commit index alone is not synced, so the stored one can lag.
 		storedCommitIndex: min(hardState.GetCommit(), lastIndex),
 		commitIndex:       max(min(hardState.GetCommit(), lastIndex), appliedIndex),
@@ -72,7 +66,8 @@ func (n *Node) drainRaft() {
 		if status.Term < n.progress.term || status.CommitIndex < n.progress.commitIndex {
 			invariant.Fail("term %d and commit index %d have decreased to %+v", n.progress.term, n.progress.commitIndex, status)
 		}
-		if n.progress.commitIndex = status.CommitIndex; status.Term != n.progress.term {
+		n.progress.commitIndex = status.CommitIndex
+		if status.Term != n.progress.term {
 			n.enterTerm(status.Term)
 		}
 		for _, message := range messages {
@@ -82,18 +77,17 @@ func (n *Node) drainRaft() {
 	}
 }
 
-// isRepeatedAcknowledgement reports whether response says what the primary was just told, as the
-// answer to an append without entries does.
-func (n *Node) isRepeatedAcknowledgement(response *raftpb.Message) bool {
-	if response.GetType() != raftpb.MsgAppResp || response.GetReject() {
-		return false
+// sendResponse omits an acknowledgement that says what the primary was just told, as the answer to an append without
+// entries does.
+func (n *Node) sendResponse(response *raftpb.Message) {
+	if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+		position := logposition.Get(response)
+		if position == n.progress.acknowledged && n.now-n.progress.acknowledgedAt < appendRetryInterval/2 {
+			return
+		}
+		n.progress.acknowledged, n.progress.acknowledgedAt = position, n.now
 	}
-	position := logPosition{response.GetTerm(), response.GetIndex()}
-	if position == n.progress.acknowledged && n.now-n.progress.acknowledgedAt < appendRetryInterval/2 {
-		return true
-	}
-	n.progress.acknowledged, n.progress.acknowledgedAt = position, n.now
-	return false
+	n.sendRaftMessage(response)
 }
 
 func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
@@ -110,15 +104,15 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 }
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
-	if receiver := n.directory.findPeer(message.GetTo()); receiver != nil {
+	if receiver := n.directory.FindPeer(message.GetTo()); receiver != nil {
 		encoded := raftadapter.EncodeMessage(message)
 		switch message.GetType() {
 		case raftpb.MsgVote:
-			encoded.Raft.CandidateNonce, encoded.Raft.Fences = n.nonce, n.listRequestedFences()
+			encoded.Raft.CandidateNonce, encoded.Raft.Fences = n.nonce, n.listSupersededToRequest()
 		case raftpb.MsgVoteResp:
-			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.listFences()
+			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.superseded.ListMessages()
 		default:
-			encoded.Raft.DiskTrust = n.getDiskTrust()
+			encoded.Raft.DiskTrust = n.rejoin.GetDiskTrust()
 		}
 		n.send(receiver, encoded)
 	}
@@ -142,12 +136,15 @@ func (n *Node) startPersist(message *raftpb.Message) {
 	} else if progress.isCommitUnwritten {
 		message.Term, message.Vote, message.Commit = progress.hardState.Term, progress.hardState.Vote, progress.hardState.Commit
 	}
-	if progress.isCommitUnwritten = !needsWrite && message.Term != nil; !needsWrite {
+	progress.isCommitUnwritten = !needsWrite && message.Term != nil
+	if !needsWrite {
 		n.deliverResponses(message)
 		return
 	}
 	n.addressVotes(message.Responses)
-	n.attachChangedFences(message) // Before adoptSnapshot, which removes fences that a crash during the installation would need.
+	// New superseded incarnations become durable with the vote that has added them. This precedes adoptSnapshot, which
+	// removes records that a crash during the installation would need.
+	message.Context = n.superseded.TakeChangedMetadata()
 	if message.Snapshot != nil {
 		n.adoptSnapshot(message.Snapshot)
 	}
@@ -157,7 +154,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 		}
 		n.recordAppendedIncarnations(message.Entries)
 		last := message.Entries[count-1]
-		n.progress.last = logPosition{last.GetTerm(), last.GetIndex()}
+		n.progress.last = logposition.Get(last)
 	}
 	if n.progress.pendingWriteCount == 0 {
 		n.progress.writeProgressAt = n.awake
@@ -170,8 +167,8 @@ func (n *Node) startPersist(message *raftpb.Message) {
 // FinishPersist reports that messages from Effects.Persist are durable.
 func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress := &n.progress
-	latency := min(n.awake.sub(progress.writeProgressAt), 2*n.getDiskStallTimeout())
-	progress.writeLatency = smoothEstimate(progress.writeLatency, latency)
+	latency := min(n.awake.Sub(progress.writeProgressAt), 2*n.getDiskStallTimeout())
+	progress.writeLatency = timing.SmoothEstimate(progress.writeLatency, latency)
 	progress.writeProgressAt = n.awake
 	progress.pendingWriteCount -= len(messages)
 	for _, message := range messages {
@@ -187,11 +184,11 @@ func (n *Node) deliverResponses(persisted *raftpb.Message) {
 		case response.GetType() == raftpb.MsgVoteResp && !response.GetReject():
 			n.election.heldVotes = append(n.election.heldVotes, response)
 		case response.GetTo() == n.identity.RaftId && response.GetType() == raftpb.MsgAppResp:
-			n.receiveAcknowledgement(response, n.getDiskTrust())
+			n.receiveAcknowledgement(response, n.rejoin.GetDiskTrust())
 		case response.GetTo() == n.identity.RaftId:
 			n.stepRaft(response)
-		case !n.isRepeatedAcknowledgement(response):
-			n.sendRaftMessage(response)
+		default:
+			n.sendResponse(response)
 		}
 	}
 }
@@ -203,8 +200,9 @@ func (n *Node) getDiskStallTimeout() time.Duration {
 // isDiskStalled reports whether the log or the state machine has pending work and does not move.
 func (n *Node) isDiskStalled() bool {
 	progress := &n.progress
-	return progress.pendingWriteCount > 0 && n.awake.sub(progress.writeProgressAt) > n.getDiskStallTimeout() ||
-		progress.deliveredIndex > progress.appliedIndex && n.awake.sub(progress.applyProgressAt) > applyStallTimeout+n.getDiskStallTimeout()
+	return progress.pendingWriteCount > 0 && n.awake.Sub(progress.writeProgressAt) > n.getDiskStallTimeout() ||
+		progress.deliveredIndex > progress.appliedIndex &&
+			n.awake.Sub(progress.applyProgressAt) > applyStallTimeout+n.getDiskStallTimeout()
 }
 
 // Term returns the replica's Raft term.

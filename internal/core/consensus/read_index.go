@@ -12,7 +12,7 @@ func (n *Node) AnswerRead(request *peerwire.ReadIndex) *peerwire.ReadIndex {
 	reply := &peerwire.ReadIndex{GatewayNonce: request.GatewayNonce, Sequence: request.Sequence, RaftId: n.identity.RaftId, Term: n.progress.term}
 	reply.Incarnation = n.getOwnIncarnation()
 	switch l := n.leadership; {
-	case n.stopReason != nil, n.recovery.phase < peerwire.Phase_PHASE_ADMITTED:
+	case n.stopReason != nil, !n.rejoin.IsAdmitted():
 		return nil
 	case l == nil:
 		return reply
@@ -20,7 +20,7 @@ func (n *Node) AnswerRead(request *peerwire.ReadIndex) *peerwire.ReadIndex {
 		return nil
 	}
 	reply.Index, reply.Leased = n.progress.commitIndex, n.holdsLease() || defect.IsEnabled(defect.ReadWithoutLease)
-	reply.VoterIds, reply.OutgoingVoterIds = n.configuration.raft.Voters, n.configuration.raft.VotersOutgoing
+	reply.VoterIds, reply.OutgoingVoterIds = n.configuration.Raft.Voters, n.configuration.Raft.VotersOutgoing
 	reply.VoterIncarnations = n.listCountedIncarnations()
 	return reply
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -15,7 +16,8 @@ import (
 func (n *Node) canChangeConfiguration() bool {
 	l := n.leadership
 	appliedTerm, _ := n.log.Term(n.progress.appliedIndex)
-	return !l.changingConfiguration && appliedTerm == n.progress.term && n.progress.appliedIndex >= n.configuration.index
+	return !l.changingConfiguration && appliedTerm == n.progress.term &&
+		n.progress.appliedIndex >= n.configuration.Index
 }
 
 // repairMembership takes the next step, if any, that brings the Raft configuration in line with the
@@ -25,8 +27,8 @@ func (n *Node) repairMembership() {
 	if !n.canChangeConfiguration() {
 		return
 	}
-	if n.configuration.isJoint() {
-		n.proposeConfiguration(n.configuration.membership.Members)
+	if n.configuration.IsJoint() {
+		n.proposeConfiguration(n.configuration.Membership.Members)
 		return
 	}
 	if n.leadership.needsCommitRecord {
@@ -34,7 +36,7 @@ func (n *Node) repairMembership() {
 		// loss to the previous configuration, which still counts the voter that was replaced.
 		n.Propose(nil)
 	}
-	for _, member := range n.configuration.membership.Members {
+	for _, member := range n.configuration.Membership.Members {
 		if !n.leadership.changingConfiguration {
 			n.repairMember(member)
 		}
@@ -42,26 +44,27 @@ func (n *Node) repairMembership() {
 }
 
 func (n *Node) repairMember(member *peerwire.Member) {
-	running := n.directory.peerByName[member.Name]
-	status := n.getCurrentStatus(running)
+	running := n.directory.GetPeer(member.Name)
+	status := n.directory.GetCurrentStatus(running)
 	updated := &peerwire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
 	switch {
-	case status.GetPhase() != peerwire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
-		if status.EchoSequence <= running.startSequence {
+	case status.GetPhase() != peerwire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 &&
+		!raftconfig.HasRaftID(member, running.RaftID):
+		if status.EchoSequence <= running.StartSequence {
 			return // A delayed status of an erased start would displace the learner that succeeded it.
 		}
 		// The replica can be admitted already, if a delayed message of its old voter has removed its learner.
 		n.options.Logger.Info("adding an empty replica as a learner", "peer", member.Name)
-		updated.LearnerId = running.raftID
+		updated.LearnerId = running.RaftID
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId),
-			newChange(raftpb.ConfChangeAddLearnerNode, running.raftID))
+			newChange(raftpb.ConfChangeAddLearnerNode, running.RaftID))
 	case member.LearnerId == 0 || member.GatewayOnly:
 	case n.isDependable(member.LearnerId) && n.hasAnsweredAfter(member.LearnerId, n.leadership.lease.voidRound) && member.VoterId != n.identity.RaftId:
 		n.options.Logger.Info("promoting a learner", "peer", member.Name)
 		updated.VoterId = member.LearnerId
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.VoterId),
 			newChange(raftpb.ConfChangeAddNode, member.LearnerId))
-	case n.isHealthy(member.VoterId) && (running == nil || running.raftID == member.VoterId):
+	case n.isHealthy(member.VoterId) && (running == nil || running.RaftID == member.VoterId):
 		n.options.Logger.Info("removing a learner whose voter has returned", "peer", member.Name)
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId))
 	}
@@ -73,7 +76,7 @@ func newChange(kind raftpb.ConfChangeType, raftID uint64) *raftpb.ConfChangeSing
 }
 
 func (n *Node) listMembersExcept(name string) []*peerwire.Member {
-	return slices.DeleteFunc(slices.Clone(n.configuration.membership.Members),
+	return slices.DeleteFunc(slices.Clone(n.configuration.Membership.Members),
 		func(member *peerwire.Member) bool { return member.Name == name })
 }
 
@@ -87,14 +90,15 @@ func (n *Node) proposeMember(member *peerwire.Member, changes ...*raftpb.ConfCha
 // proposeConfiguration proposes members with changes. Several changes enter a joint configuration,
 // and none leaves it.
 func (n *Node) proposeConfiguration(members []*peerwire.Member, changes ...*raftpb.ConfChangeSingle) {
-	membership := &peerwire.Membership{Version: n.configuration.membership.Version + 1, Members: members}
+	membership := &peerwire.Membership{Version: n.configuration.Membership.Version + 1, Members: members}
 	change := &raftpb.ConfChangeV2{Changes: changes}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		membership.OutgoingVoterIds = listVoterIDs(n.configuration.membership)
+		membership.OutgoingVoterIds = raftconfig.ListVoterIDs(n.configuration.Membership)
 	}
 	change.Context = wire.AppendMessage(nil, membership)
-	if n.raft.ProposeChange(change) {
+	isProposed := n.raft.ProposeChange(change)
+	if isProposed {
 		n.leadership.changingConfiguration = true
 		n.leadership.proposedIndex++
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -15,11 +17,11 @@ func TestReplacementIsNotReadyInJointConfiguration(t *testing.T) {
 	describeProblem := func(raftID uint64, outgoing ...uint64) string {
 		node := &Node{
 			identity:      &peerwire.Identity{RaftId: raftID},
-			recovery:      recovery{phase: peerwire.Phase_PHASE_CAUGHT_UP},
-			progress:      logProgress{last: logPosition{term: 1, index: 1}},
-			detector:      detector{primary: new(peer)},
-			configuration: newConfiguration(nil, &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: outgoing}, nil),
+			progress:      logProgress{last: logposition.Position{Term: 1, Index: 1}},
+			following:     following{primary: new(peer)},
+			configuration: raftconfig.New(nil, &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: outgoing}),
 		}
+		node.rejoin.Finish()
 		return node.describeProblem()
 	}
 	require.Contains(t, describeProblem(4, 1, 2, 3), "replacing its previous voter")

@@ -61,7 +61,7 @@ func (n *Node) visitAnsweringFollowers(visit func(follower *follower, matchIndex
 
 // isAnswering reports whether known, which can be nil, has replied within retentionSilenceTimeout.
 func (n *Node) isAnswering(known *follower) bool {
-	return known != nil && known.answeredRound != 0 && n.awake.sub(known.repliedAt) < retentionSilenceTimeout
+	return known != nil && known.answeredRound != 0 && n.awake.Sub(known.repliedAt) < retentionSilenceTimeout
 }
 
 // IsLogCurrent reports whether, at the primary's latest probe, raftID had stored what was committed at the one before.

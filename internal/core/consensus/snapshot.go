@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -12,14 +14,14 @@ import (
 
 // getSnapshotIndex is raftadapter.Config.GetSnapshotIndex.
 func (n *Node) getSnapshotIndex() uint64 {
-	if n.progress.appliedIndex < n.configuration.index {
+	if n.progress.appliedIndex < n.configuration.Index {
 		return 0 // The stored configuration may not name the receiver yet.
 	}
 	return n.progress.appliedIndex
 }
 
 func (n *Node) startSnapshot(message *raftpb.Message) {
-	receiver := n.directory.findPeer(message.GetTo())
+	receiver := n.directory.FindPeer(message.GetTo())
 	if receiver == nil || n.leadership == nil {
 		return
 	}
@@ -28,8 +30,8 @@ func (n *Node) startSnapshot(message *raftpb.Message) {
 	follower.pinnedUntil = n.now + maxLogPinTime
 	header := raftadapter.EncodeMessage(message)
 	header.CellId, header.FromId = n.CellID(), n.identity.RaftId
-	n.options.Logger.Info("sending a snapshot", "peer", receiver.name, "index", follower.snapshotIndex)
-	n.effects.SendSnapshot(receiver.name, header)
+	n.options.Logger.Info("sending a snapshot", "peer", receiver.Name, "index", follower.snapshotIndex)
+	n.effects.SendSnapshot(receiver.Name, header)
 }
 
 // FinishSnapshot reports the end of a transfer from Effects.SendSnapshot.
@@ -42,42 +44,49 @@ func (n *Node) FinishSnapshot(header *peerwire.PeerMessage, succeeded bool) {
 // AcceptsSnapshot reports whether a transfer that starts with header is meant for this replica.
 func (n *Node) AcceptsSnapshot(header *peerwire.PeerMessage) bool {
 	message := header.GetRaft()
-	return n.stopReason == nil && header.CellId == n.CellID() && message.GetTo() == n.identity.RaftId &&
-		raftpb.MessageType(message.GetType()) == raftpb.MsgSnap &&
-		message.GetTerm() >= n.progress.term && n.acceptsTerm(message.GetTerm())
+	if n.stopReason != nil || header.CellId != n.CellID() || message.GetTo() != n.identity.RaftId ||
+		raftpb.MessageType(message.GetType()) != raftpb.MsgSnap || message.GetTerm() < n.progress.term {
+		return false
+	}
+	n.maybeAdmitInColdStart(message.GetTerm())
+	return n.rejoin.IsAdmitted()
 }
 
 // IsCommittedAtPrimary reports whether this replica follows a primary whose log holds the committed
 // entries up to index. A state at index then continues in that log, whichever primary sent it.
 func (n *Node) IsCommittedAtPrimary(index uint64) bool {
-	return n.stopReason == nil && n.detector.primary != nil && n.detector.primaryCommit >= index
+	return n.stopReason == nil && n.following.primary != nil && n.following.primaryCommit >= index
 }
 
 // StepSnapshot offers received state, whose last applied entry and stored configuration are in last,
 // as a snapshot from the current primary. If it returns true, a message with the snapshot has been
 // passed to Effects.Persist, which must install that state. Otherwise the caller discards it.
 func (n *Node) StepSnapshot(last logwire.CommittedEntry) bool {
-	decoded, err := decodeConfiguration(last.Configuration)
-	if err != nil || !n.IsCommittedAtPrimary(last.Index) || slices.ContainsFunc(decoded.incarnations, n.detectSupersession) {
+	decoded, err := raftconfig.Decode(last.Configuration)
+	if err != nil || !n.IsCommittedAtPrimary(last.Index) {
+		return false
+	}
+	isSuperseded := slices.ContainsFunc(decoded.Incarnations, n.detectSupersession)
+	if isSuperseded {
 		return false
 	}
 	previousIndex := n.delivery.snapshotIndex
-	n.raft.OfferSnapshot(n.detector.primary.raftID, &raftpb.Snapshot{
+	n.raft.OfferSnapshot(n.following.primary.RaftID, &raftpb.Snapshot{
 		Data:     last.Configuration,
-		Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term, ConfState: decoded.raft},
+		Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term, ConfState: decoded.Raft},
 	})
 	n.drainRaft()
 	return n.delivery.snapshotIndex > previousIndex
 }
 
 func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
-	n.progress.last = logPosition{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
-	n.delivery.snapshotIndex, n.progress.applyProgressAt = n.progress.last.index, n.awake
-	n.incarnations.undelivered, n.incarnations.addedAtSequence = nil, n.exchange.sequence
+	n.progress.last = logposition.Get(snapshot.GetMetadata())
+	n.delivery.snapshotIndex, n.progress.applyProgressAt = n.progress.last.Index, n.awake
+	n.incarnations.RecordSnapshot(n.exchange.sequence)
 	if err := n.restoreConfiguration(snapshot.Data); err != nil {
 		n.ReportDataLoss("%v", err)
 	}
 	// The snapshot is not durable yet, but any vote is written after it.
 	n.recordDelivery(n.progress.last)
-	n.options.Logger.Info("installing a snapshot", "index", n.progress.last.index)
+	n.options.Logger.Info("installing a snapshot", "index", n.progress.last.Index)
 }

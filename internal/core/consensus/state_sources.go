@@ -10,27 +10,31 @@ import (
 // This file answers the questions of package replica about the other copies of the state.
 
 // Membership returns the newest known membership, or nil. It must not be modified.
-func (n *Node) Membership() *peerwire.Membership { return n.directory.membership }
+func (n *Node) Membership() *peerwire.Membership { return n.directory.Membership() }
 
 // RaftID returns the Raft ID of this replica.
 func (n *Node) RaftID() uint64 { return n.identity.GetRaftId() }
 
 // IsVoter reports whether raftID is a voter of the current configuration.
-func (n *Node) IsVoter(raftID uint64) bool { return n.configuration.isVoter(raftID) }
+func (n *Node) IsVoter(raftID uint64) bool { return n.configuration.IsVoter(raftID) }
 
 // IsSoleVoter reports whether this replica alone is a quorum.
 func (n *Node) IsSoleVoter() bool {
-	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0
+	return n.configuration.Voters.HasQuorum(func(raftID uint64) bool { return raftID == n.identity.RaftId })
 }
 
 // IsInEveryQuorumWithout reports whether the voters other than this replica and excludedID are no quorum.
 func (n *Node) IsInEveryQuorumWithout(excludedID uint64) bool {
-	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && raftID != n.identity.RaftId }) < 0
+	return !n.configuration.Voters.HasQuorum(func(raftID uint64) bool {
+		return raftID != excludedID && raftID != n.identity.RaftId
+	})
 }
 
 // HasMajorityWithout reports, on the primary, whether the healthy voters other than excludedID are a quorum.
 func (n *Node) HasMajorityWithout(excludedID uint64) bool {
-	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && n.isHealthy(raftID) }) >= 0
+	return n.configuration.Voters.HasQuorum(func(raftID uint64) bool {
+		return raftID != excludedID && n.isHealthy(raftID)
+	})
 }
 
 // FindReplicatingBackup returns, on the primary, the Raft ID of the least loaded healthy voter that needs no
@@ -44,26 +48,27 @@ func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64
 // AwaitsRecoveringVoter reports, on the primary, whether a restarted voter needs only a commit, and no snapshot, to
 // catch up. If nothing commits, the next election admits or elects it. Each phase of its start counts for one election.
 func (n *Node) AwaitsRecoveringVoter() bool {
-	return slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
-		status := n.getCurrentStatus(source)
-		if status == nil || status.Nonce == source.awaitedStatus.GetNonce() && status.Phase == source.awaitedStatus.GetPhase() {
+	return slices.ContainsFunc(n.directory.Peers(), func(source *peer) bool {
+		status, awaited := n.directory.GetCurrentStatus(source), source.State.awaitedStatus
+		if status == nil || status.Nonce == awaited.GetNonce() && status.Phase == awaited.GetPhase() {
 			return false
 		}
-		return (status.Phase == peerwire.Phase_PHASE_RECOVERING || status.Phase == peerwire.Phase_PHASE_ADMITTED) && n.IsVoter(source.raftID) &&
-			status.DiskTrust != peerwire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
+		return (status.Phase == peerwire.Phase_PHASE_RECOVERING || status.Phase == peerwire.Phase_PHASE_ADMITTED) &&
+			n.IsVoter(source.RaftID) && status.DiskTrust != peerwire.DiskTrust_DISK_OUTDATED &&
+			status.LastIndex+1 >= n.log.FirstIndex()
 	})
 }
 
 func (n *Node) recordAwaitedPeers() {
-	for _, source := range n.directory.peers {
-		source.awaitedStatus = source.status
+	for _, source := range n.directory.Peers() {
+		source.State.awaitedStatus = source.Status
 	}
 }
 
 // HasAnswered reports whether the voter of the member called name has answered this start.
 func (n *Node) HasAnswered(name string) bool {
-	source := n.directory.peerByName[name]
-	return source != nil && source.reportedLog.raftID == FindMember(n.directory.membership, name).GetVoterId()
+	source := n.directory.GetPeer(name)
+	return source != nil && source.ReportedLog.RaftID == FindMember(n.directory.Membership(), name).GetVoterId()
 }
 
 // StatusSequence returns the sequence of the last status that this replica has sent.
@@ -71,5 +76,5 @@ func (n *Node) StatusSequence() uint64 { return n.exchange.sequence }
 
 // IsSentAfter reports whether a peer sent status after it had received a status of this start that follows ownSequence.
 func (n *Node) IsSentAfter(status *peerwire.PeerStatus, ownSequence uint64) bool {
-	return status.EchoNonce == n.nonce && status.EchoSequence > ownSequence
+	return n.directory.IsSentAfter(status, ownSequence)
 }

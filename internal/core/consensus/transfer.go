@@ -3,6 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
@@ -24,9 +25,10 @@ func (n *Node) chooseSuccessor() uint64 {
 
 func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress raftadapter.Progress) bool) uint64 {
 	var successor uint64
-	var leastLoad candidateLoad
+	var leastLoad electorate.Load
 	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
-		if !progress.IsLearner && n.isHealthy(raftID) && isEligible(raftID, progress) && (successor == 0 || follower.load.compare(leastLoad) < 0) {
+		if !progress.IsLearner && n.isHealthy(raftID) && isEligible(raftID, progress) &&
+			(successor == 0 || follower.load.Compare(leastLoad) < 0) {
 			successor, leastLoad = raftID, follower.load
 		}
 	})
@@ -58,9 +60,9 @@ func (n *Node) continueTransfer() {
 // hasSlowDisk reports whether the primary's log writes make it lag while a quorum of backups keeps up.
 func (n *Node) hasSlowDisk() bool {
 	return n.progress.writeLatency > slowDiskLatency && n.IsLagging() &&
-		n.configuration.voters.getSurplus(func(raftID uint64) bool {
-			return raftID != n.identity.RaftId && n.isHealthy(raftID) && !n.leadership.followers[raftID].load.lagging
-		}) >= 0
+		n.configuration.Voters.HasQuorum(func(raftID uint64) bool {
+			return raftID != n.identity.RaftId && n.isHealthy(raftID) && !n.leadership.followers[raftID].load.IsLagging
+		})
 }
 
 func (n *Node) receiveTransfer(message *raftpb.Message) {
