@@ -147,8 +147,8 @@ linters:
       - {<<: *exempt-package, path: '^internal/(cli|clientcore|rawclient|server)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/base/(defect|descriptors|invariant|mailbox|shellword)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/cli/(filetree|mirrordirectory|supervisor)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|node|planner|raftadapter)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/core/(replica|router|state|watch)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|planner|raftadapter)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(state|watch)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/(agent|checker|command|control|history|launcher)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/(lockcellsystem|network|report|runner|script|textfile)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/workload(/drivertest|/lockcelldriver)?/[^/]+$'}

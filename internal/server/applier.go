@@ -3,8 +3,8 @@ package server
 import (
 	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/base/mailbox"
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/node"
-	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/server/latency"
 )
@@ -66,7 +66,7 @@ func (e *engine) applyQueued() error {
 		return nil
 	}
 	defer e.server.metrics.latency.StartStage(latency.StageApply).Finish()
-	output, err := replica.ApplyBatches(e.machine, batches, e.server.gatewayNonce)
+	output, err := apply.Batches(e.machine, batches, e.server.gatewayNonce)
 	if err != nil {
 		return err
 	}

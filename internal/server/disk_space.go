@@ -46,10 +46,10 @@ func (e *engine) publishSpace(space datadir.Space) {
 	e.space.unmeasuredBytes, e.space.bufferedBytes = 0, e.directory.GetBufferedBytes()
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
 		e.space.pressure = pressure
-		e.postToCore(func(core *replica.Core) { core.SetDiskPressure(pressure) })
+		e.postToCore(func(core *replica.Core) { core.Proposer().SetDiskPressure(pressure) })
 	}
 	if e.space.pressure != logwire.DiskPressure_DISK_PRESSURE_NONE && space.IsFilledBy(e.directory.EstimateRequiredBytes(state.HistoryKinds)) {
-		e.postToCore((*replica.Core).ReportOversizedHistories)
+		e.postToCore(func(core *replica.Core) { core.Proposer().ReportOversizedHistories() })
 	}
 }
 

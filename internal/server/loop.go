@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/node"
-	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -119,7 +119,7 @@ type nodeEffects struct{ *server }
 
 func (s nodeEffects) SetMachine(machine *state.Machine) { s.machine.Store(machine) }
 
-func (nodeEffects) Publish(replica.Publication) {}
+func (nodeEffects) Publish(apply.Publication) {}
 
 func (s nodeEffects) AddConditions(status *wire.ReplicaStatus, done node.Input) {
 	go func() {

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/gateway"
-	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -33,9 +33,16 @@ func (n *Node) replaceMachine(machine *state.Machine) {
 	n.gateway.SetMachine(machine)
 }
 
-func (n *Node) publish(publication replica.Publication) {
+func (n *Node) publish(publication apply.Publication) {
 	// Events come first: a watch that starts at a revision from a response must find it published.
 	n.effects.Publish(publication)
 	n.gateway.Publish(publication.Output, publication.IsReset)
-	publication.DeliverTo(n.router)
+	if publication.IsReset {
+		n.router.ResetState(publication.Position.Index)
+		return
+	}
+	n.router.SetApplied(publication.Position.Index)
+	for _, result := range publication.Results {
+		n.router.Complete(result.Token, result.Response)
+	}
 }

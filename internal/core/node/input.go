@@ -58,7 +58,8 @@ type Func func(*Node)
 
 func (f Func) applyTo(n *Node) { f(n) }
 
-// CoreFunc is a Func for the core of Replica, or of any replica if that is nil. It is dropped unless that replica is attached.
+// CoreFunc is a Func for the core of Replica, or of any replica if that is nil. It is dropped unless that replica is
+// attached.
 type CoreFunc struct {
 	Replica *Replica
 	Run     func(*replica.Core)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
@@ -26,7 +27,7 @@ type Effects interface {
 	// SetMachine reports that machine serves the reads from now on.
 	SetMachine(machine *state.Machine)
 	// Publish reports confirmed events, before any response at their revisions.
-	Publish(publication replica.Publication)
+	Publish(publication apply.Publication)
 	// ExecuteLocally answers GetStatus, GetTraffic, InitializeCell or ConfirmDisk outside the round,
 	// and calls call.Done during one.
 	ExecuteLocally(call *router.Call)
@@ -113,7 +114,7 @@ func (n *Node) Advance(now time.Duration) {
 	n.router.Advance(now)
 	if core := n.Core(); core != nil {
 		core.Advance(now)
-		core.SetLoaded(n.isPaced)
+		core.Proposer().SetLoaded(n.isPaced)
 		core.SetDamage(n.machine.Damage())
 	} else {
 		n.expireDetachedPrimary()
@@ -130,7 +131,8 @@ func (n *Node) Submit(call *router.Call) { n.internal = append(n.internal, Reque
 func (n *Node) Flush() {
 	n.flushRouterAndCore()
 	n.updateStatus()
-	if n.gateway.Flush(); len(n.internal) > 0 {
+	n.gateway.Flush()
+	if len(n.internal) > 0 {
 		n.flushRouterAndCore()
 	}
 	if n.replica != nil {

@@ -14,7 +14,8 @@ import (
 const (
 	// DefaultPollInterval is the default of Node.PollInterval.
 	DefaultPollInterval = 2 * time.Millisecond
-	// minPacedConnectionCount applies to the busiest gateway. Fewer clients probably wait for each reply before the next request.
+	// minPacedConnectionCount applies to the busiest gateway. Fewer clients probably wait for each reply before the
+	// next request.
 	minPacedConnectionCount = 128
 	// Polls are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
 	loadWindow = 64 * time.Millisecond
@@ -41,7 +42,8 @@ type deferredMessage struct {
 	body *peerwire.PeerMessage
 }
 
-// IsPaced reports whether the clients wait for BeginPoll. Otherwise their input starts a round. An election is never delayed.
+// IsPaced reports whether the clients wait for BeginPoll. Otherwise their input starts a round. An election is never
+// delayed.
 func (n *Node) IsPaced() bool { return n.isPaced }
 
 func (n *Node) updatePacing() {

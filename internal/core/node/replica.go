@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
@@ -15,9 +16,11 @@ import (
 
 // Workers does the blocking work of one Replica. Its methods are called during a round, and must only start that work.
 type Workers interface {
-	// Persist takes the log writes of one round. The log writer passes them to replica.Persist in order, and reports Persisted.
+	// Persist takes the log writes of one round. The log writer passes them to replica.Persist in order, and reports
+	// Persisted.
 	Persist(messages []*raftpb.Message)
-	// Apply takes the committed entries of one round. The applier passes them to replica.ApplyBatches in order, and reports Applied.
+	// Apply takes the committed entries of one round. The applier passes them to apply.Batches in order, and reports
+	// Applied.
 	Apply(batches []*logwire.CommittedBatch)
 	// ReadLog, SendSnapshot, RequestScrub and SaveIdentity have the contracts of replica.Effects.
 	ReadLog(request consensus.LogRead)
@@ -41,8 +44,14 @@ type Replica struct {
 	applyBatches []*logwire.CommittedBatch
 }
 
-// Open starts a replica on disk, and returns the input that attaches it to a Node. It blocks, so it runs outside the rounds.
-func Open(disk replica.MarkedDisk, options replica.Options, workers Workers, getTime func() time.Duration) (Attach, error) {
+// Open starts a replica on disk, and returns the input that attaches it to a Node. It blocks, so it runs outside the
+// rounds.
+func Open(
+	disk replica.MarkedDisk,
+	options replica.Options,
+	workers Workers,
+	getTime func() time.Duration,
+) (Attach, error) {
 	r := &Replica{workers: workers}
 	core, machine, err := replica.Open(disk, options, coreEffects{workers, r}, getTime)
 	r.Core = core
@@ -76,7 +85,8 @@ func (a Attach) applyTo(n *Node) {
 
 // setGenesis takes nil for a replica that belongs to no cell.
 func (n *Node) setGenesis(genesis *peerwire.Genesis) {
-	if n.genesis, n.cellID = genesis, genesis.GetCellId(); n.cellID != 0 {
+	n.genesis, n.cellID = genesis, genesis.GetCellId()
+	if n.cellID != 0 {
 		if n.lastCellID != 0 && n.lastCellID != n.cellID {
 			n.router.ExpireCalls() // Their clients sent them to the previous cell.
 		}
@@ -140,7 +150,7 @@ type coreEffects struct {
 
 func (e coreEffects) Send(peer string, message *peerwire.PeerMessage) { e.node.send(peer, message) }
 func (e coreEffects) SetView(view router.View)                        { e.node.setView(view) }
-func (e coreEffects) Publish(publication replica.Publication)         { e.node.publish(publication) }
+func (e coreEffects) Publish(publication apply.Publication)           { e.node.publish(publication) }
 func (e coreEffects) Persist(message *raftpb.Message)                 { e.logWrites = append(e.logWrites, message) }
 func (e coreEffects) Apply(batch *logwire.CommittedBatch) {
 	e.applyBatches = append(e.applyBatches, batch)

@@ -10,8 +10,8 @@ import (
 )
 
 // notServingDelay is how long a gateway is without a primary before it tells its clients. It exceeds an ordinary
-// failover, during which the notice would only cost one frame for each connection. The send interval is added, because on
-// a full link the notices, and the hedges and dials that follow, would displace the election.
+// failover, during which the notice would only cost one frame for each connection. The send interval is added, because
+// on a full link the notices, and the hedges and dials that follow, would displace the election.
 const notServingDelay = 250 * time.Millisecond
 
 // gatewayStatus is the comparable form of wire.GatewayStatus.
@@ -29,12 +29,24 @@ func (n *Node) setView(view router.View) {
 
 func (n *Node) updateStatus() {
 	serving := n.view.Primary != "" || n.now < n.servingUntil
-	status := gatewayStatus{n.name, n.cellID, serving, n.view.Primary == n.name, n.view.Lagging, n.view.Stale, n.isRetiring}
+	status := gatewayStatus{
+		n.name,
+		n.cellID,
+		serving,
+		n.view.Primary == n.name,
+		n.view.Lagging,
+		n.view.Stale,
+		n.isRetiring,
+	}
 	if status == n.status && n.view.Membership == n.aliasMembership {
 		return
 	}
 	n.aliasMembership = n.view.Membership
-	if aliasIDs := consensus.ListAliasIDs(n.genesis, n.aliasMembership); status != n.status || !slices.Equal(aliasIDs, n.aliasIDs) {
+	if aliasIDs := consensus.ListAliasIDs(
+		n.genesis,
+		n.aliasMembership,
+	); status != n.status ||
+		!slices.Equal(aliasIDs, n.aliasIDs) {
 		n.status, n.aliasIDs = status, aliasIDs
 		n.gateway.SetStatus(&wire.GatewayStatus{
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,

@@ -20,12 +20,19 @@ type operation struct {
 
 // Administer serves router.Effects.Administer.
 func (c *Core) Administer(request *wire.Administer, done func(*wire.Response)) {
-	if c.updateRole(); c.primary == nil || len(c.primary.operations) >= maxPendingOperations {
+	c.updateRole()
+	if c.primary == nil || len(c.primary.operations) >= maxPendingOperations {
 		done(c.newUnavailableResponse())
 		return
 	}
-	c.primary.operations = append(c.primary.operations,
-		&operation{consensus.Administration{Request: request, IsAvoidedSuccessor: c.wouldReturnRole}, c.now + router.CallTimeout, done})
+	c.primary.operations = append(
+		c.primary.operations,
+		&operation{
+			consensus.Administration{Request: request, IsAvoidedSuccessor: c.wouldReturnRole},
+			c.now + router.CallTimeout,
+			done,
+		},
+	)
 }
 
 func (c *Core) continueAdministration() {
@@ -51,5 +58,9 @@ func (c *Core) abandonAdministration() {
 }
 
 func (c *Core) newUnavailableResponse() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q cannot complete the request as primary", c.options.Name)
+	return wire.NewErrorResponse(
+		wire.Code_UNAVAILABLE,
+		"replica %q cannot complete the request as primary",
+		c.options.Name,
+	)
 }

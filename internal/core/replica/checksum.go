@@ -7,19 +7,14 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-const (
-	checksumHistoryLength  = 4096
-	checksumReportInterval = 100 * time.Millisecond
-)
+const checksumReportInterval = 100 * time.Millisecond
 
-// checksumHistory holds the state checksums after the latest entries. Each covers all effects up to
-// its index, so two replicas that agree at one index agree at all earlier ones.
+// majorityChecksum finds out which replica has diverged.
 //
 // Backups report a checksum to the primary, which publishes one on which a majority agrees. A
 // replica that differs from it has diverged and sets its data aside. A primary that differs from a
 // majority resigns, and learns the same from its successor.
-type checksumHistory struct {
-	slots [checksumHistoryLength]struct{ index, checksum uint64 }
+type majorityChecksum struct {
 	// pending is a published checksum whose index is not applied yet.
 	pending    *peerwire.StateChecksum
 	report     *peerwire.StateChecksum
@@ -30,20 +25,6 @@ type checksumHistory struct {
 type agreement struct {
 	index   uint64
 	differs bool
-}
-
-// record stores the checksums of the entries that end at lastIndex.
-func (h *checksumHistory) record(lastIndex uint64, checksums []uint64) {
-	for i, checksum := range checksums {
-		index := lastIndex - uint64(len(checksums)-1-i)
-		slot := &h.slots[index%checksumHistoryLength]
-		slot.index, slot.checksum = index, checksum
-	}
-}
-
-func (h *checksumHistory) find(index uint64) (checksum uint64, found bool) {
-	slot := h.slots[index%checksumHistoryLength]
-	return slot.checksum, index != 0 && slot.index == index
 }
 
 // reportChecksum returns the checksum of one interval ago, which the primary has most likely
@@ -59,7 +40,7 @@ func (c *Core) reportChecksum() *peerwire.StateChecksum {
 }
 
 func (c *Core) compareChecksum(raftID uint64, report *peerwire.StateChecksum) {
-	own, found := c.checksums.find(report.GetIndex())
+	own, found := c.applied.FindChecksum(report.GetIndex())
 	if !found {
 		return
 	}
@@ -74,7 +55,7 @@ func (c *Core) compareChecksum(raftID uint64, report *peerwire.StateChecksum) {
 		}
 		return 0
 	})
-	if checksum, found := c.checksums.find(verifiedIndex); found {
+	if checksum, found := c.applied.FindChecksum(verifiedIndex); found {
 		p.verified = &peerwire.StateChecksum{Index: verifiedIndex, Checksum: checksum}
 	}
 	disputedIndex := c.GetMajorityValue(func(voterID uint64, _ bool) uint64 {
@@ -95,7 +76,8 @@ func (c *Core) maybeResignOverChecksum() {
 		return
 	}
 	// Two voters are no majority of five, but they can confirm each other, and so the snapshots for the rest.
-	p.isDisputed = p.isDisputed || len(f.disputeByPeer) >= 2 && len(f.held) > 0 && c.now-f.held[0].heldAt > checksumReportInterval
+	p.isDisputed = p.isDisputed ||
+		len(f.disputeByPeer) >= 2 && c.applied.HoldsOutput() && c.now-c.applied.HeldSince() > checksumReportInterval
 	if p.isDisputed && c.position.Term == p.term {
 		c.Resign("other voters have another state checksum")
 	}
@@ -109,8 +91,13 @@ func (c *Core) verifyChecksum(published *peerwire.StateChecksum) {
 	if h.pending == nil || h.pending.Index > c.position.Index {
 		return
 	}
-	if own, found := h.find(h.pending.Index); found && own != h.pending.Checksum {
-		c.ReportDataLoss("the state checksum at index %d is %016x; a majority has %016x", h.pending.Index, own, h.pending.Checksum)
+	if own, found := c.applied.FindChecksum(h.pending.Index); found && own != h.pending.Checksum {
+		c.ReportDataLoss(
+			"the state checksum at index %d is %016x; a majority has %016x",
+			h.pending.Index,
+			own,
+			h.pending.Checksum,
+		)
 	}
 	h.pending = nil
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -15,44 +14,18 @@ import (
 const (
 	maxReportedChecksums = 64
 	maxPendingReports    = 1024
-	// maxHeldItems bounds the unconfirmed publications, their events and their results together.
-	maxHeldItems = 1 << 18
 )
 
-// Publication is the confirmed output of ApplyBatches, or a confirmed state that was opened or installed.
-type Publication struct {
-	*state.Output
-	// IsReset says that the state has reached Position without the events and results up to it.
-	IsReset bool
-	heldAt  time.Duration
-}
-
-// DeliverTo passes the position and the results to r.
-func (p Publication) DeliverTo(r *router.Router) {
-	if p.IsReset {
-		r.ResetState(p.Position.Index)
-		return
-	}
-	r.SetApplied(p.Position.Index)
-	for _, result := range p.Results {
-		r.Complete(result.Token, result.Response)
-	}
-}
-
-func (p Publication) countItems() int { return 1 + len(p.Events) + len(p.Results) }
-
-// confirmation withholds everything that a client could learn from the state, until a second replica has
-// reported the same checksum at that index or a later one. A replica that applies an entry incorrectly
-// therefore gives no answer from that entry on.
+// confirmation finds the second replica with the same checksum that the apply.Tracker waits for.
 //
 // The primary reports its checksums to every member as it applies. It learns of a commit first, so its
 // report arrives about when a backup has applied the same entry. The primary itself asks its witness,
 // the replica that confirmed it last. A replica that stays unconfirmed for router.HedgeDelay asks all
 // voters, and keeps asking the first that answers until the primary is faster again.
 type confirmation struct {
-	// Invariant: confirmedIndex and reportedIndex are at most the applied index.
-	confirmedIndex, reportedIndex uint64
-	witness                       string
+	// Invariant: reportedIndex is at most the applied index.
+	reportedIndex uint64
+	witness       string
 	// askedAt is the time of the last request to all voters.
 	askedAt time.Duration
 
@@ -61,33 +34,11 @@ type confirmation struct {
 	// requestedIndexByPeer holds the index up to which each peer expects reports.
 	requestedIndexByPeer map[string]uint64
 	disputeByPeer        map[string]dispute
-
-	held          []Publication
-	heldItemCount int
 }
 
 type peerReport struct {
 	peer   string
 	report *peerwire.ChecksumReport
-}
-
-// resetConfirmation drops the output of a replaced state, which may have diverged.
-func (c *Core) resetConfirmation() {
-	c.confirmation = confirmation{requestedIndexByPeer: map[string]uint64{}, disputeByPeer: map[string]dispute{}}
-	c.holdPublication(Publication{Output: &state.Output{Position: c.position}, IsReset: true})
-}
-
-func (c *Core) holdPublication(publication Publication) {
-	f := &c.confirmation
-	if publication.heldAt = c.now; f.heldItemCount > maxHeldItems {
-		// No peer remembers the checksums of a long replay. Its clients recover as after a snapshot.
-		last := f.held[len(f.held)-1]
-		reset := Publication{Output: &state.Output{Position: last.Position, Rules: last.Rules}, IsReset: true, heldAt: f.held[0].heldAt}
-		f.held, f.heldItemCount = []Publication{reset}, reset.countItems()
-	}
-	f.held = append(f.held, publication)
-	f.heldItemCount += publication.countItems()
-	f.pendingReports = slices.DeleteFunc(f.pendingReports, c.compareReport)
 }
 
 func (c *Core) receiveChecksumReport(peer string, report *peerwire.ChecksumReport) {
@@ -113,22 +64,29 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	f, report := &c.confirmation, received.report
 	index := min(report.LastIndex, c.position.Index)
 	laterCount := report.LastIndex - index
-	own, found := c.checksums.find(index)
+	own, found := c.applied.FindChecksum(index)
 	if !found || laterCount >= uint64(len(report.Checksums)) {
 		return laterCount == 0
 	}
 	reported := report.Checksums[len(report.Checksums)-1-int(laterCount)]
 	switch isEqual := own == reported; {
-	case index <= f.confirmedIndex:
+	case index <= c.applied.ConfirmedIndex():
 		if !isEqual { // Two replicas contradict the peer, so its later checksums say nothing about this state.
 			delete(f.disputeByPeer, received.peer)
 		}
 	case isEqual:
 		f.witness = received.peer
 		c.confirmState(index)
-	case c.options.Confirmations.DisputedState && !c.HasAnswered(received.peer): // The report can predate the operator's decision.
-	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
-		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, reported, c.StatusSequence()}
+	case c.options.Confirmations.DisputedState && !c.HasAnswered(received.peer):
+		// The report can predate the operator's decision.
+	case f.disputeByPeer[received.peer].lastIndex == 0 &&
+		consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
+		f.disputeByPeer[received.peer] = dispute{
+			c.findFirstDifference(report, index),
+			index,
+			reported,
+			c.StatusSequence(),
+		}
 		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)
 		c.requestScrub() // If a damaged record is the cause, it shows which of the two states is wrong.
 	}
@@ -139,7 +97,10 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 func (c *Core) findFirstDifference(report *peerwire.ChecksumReport, differingIndex uint64) uint64 {
 	earlierCount := len(report.Checksums) - 1 - int(report.LastIndex-differingIndex)
 	for _, reported := range slices.Backward(report.Checksums[:earlierCount]) {
-		if own, found := c.checksums.find(differingIndex - 1); !found || own == reported || differingIndex-1 <= c.confirmation.confirmedIndex {
+		if own, found := c.applied.FindChecksum(
+			differingIndex - 1,
+		); !found || own == reported ||
+			differingIndex-1 <= c.applied.ConfirmedIndex() {
 			break
 		}
 		differingIndex--
@@ -149,20 +110,13 @@ func (c *Core) findFirstDifference(report *peerwire.ChecksumReport, differingInd
 
 func (c *Core) confirmState(index uint64) {
 	f := &c.confirmation
-	if index < f.confirmedIndex || index > c.position.Index {
-		invariant.Fail("confirmed index %d is outside [%d, %d]", index, f.confirmedIndex, c.position.Index)
-	}
 	if c.hasUnwitnessedDamage(state.ErrLoadedDamage) {
-		return // The checksum of a member without a vote covers the writes, and not what a read derives from the loaded records.
+		// The checksum of a member without a vote covers the writes, and not what a read derives from the loaded
+		// records.
+		return
 	}
-	f.confirmedIndex = index
 	maps.DeleteFunc(f.disputeByPeer, func(_ string, disputed dispute) bool { return disputed.firstIndex <= index })
-	publishedCount := 0
-	for ; publishedCount < len(f.held) && f.held[publishedCount].Position.Index <= index; publishedCount++ {
-		f.heldItemCount -= f.held[publishedCount].countItems()
-		c.effects.Publish(f.held[publishedCount])
-	}
-	f.held = slices.Delete(f.held, 0, publishedCount)
+	c.applied.Confirm(index, c.effects.Publish)
 }
 
 // exchangeChecksums reports the newly applied entries, and asks all voters if a confirmation is overdue.
@@ -171,24 +125,26 @@ func (c *Core) exchangeChecksums() {
 	if c.StopReason() != nil {
 		return
 	}
-	if len(f.held) > 0 && c.IsSoleVoter() {
+	if c.applied.HoldsOutput() && c.IsSoleVoter() {
 		c.confirmState(c.position.Index)
 	}
-	isUnconfirmed := f.confirmedIndex < c.position.Index
+	isUnconfirmed := c.applied.ConfirmedIndex() < c.position.Index
 	isOverdue := isUnconfirmed && c.now >= c.getNextRequestTime()
 	if !isOverdue && f.reportedIndex == c.position.Index {
 		return
 	}
 	previousIndex, firstIndex := f.reportedIndex, f.reportedIndex+1
-	if f.reportedIndex = c.position.Index; isOverdue {
-		f.askedAt, firstIndex = c.now, min(firstIndex, f.confirmedIndex+1)
+	f.reportedIndex = c.position.Index
+	if isOverdue {
+		f.askedAt, firstIndex = c.now, min(firstIndex, c.applied.ConfirmedIndex()+1)
 	}
 	report := c.newChecksumReport(firstIndex, f.reportedIndex)
 	asksAllVoters := isOverdue || f.witness == ""
 	for _, member := range c.Membership().GetMembers() {
 		isWitness := member.Name == f.witness && member.Name != c.Primary() // The primary reports without a request.
 		isAsked := isUnconfirmed && (isWitness || asksAllVoters && member.VoterId != 0)
-		expectsReport := previousIndex < f.reportedIndex && (c.primary != nil || f.requestedIndexByPeer[member.Name] > previousIndex)
+		expectsReport := previousIndex < f.reportedIndex &&
+			(c.primary != nil || f.requestedIndexByPeer[member.Name] > previousIndex)
 		if member.Name != c.options.Name && (isAsked || expectsReport) {
 			c.sendChecksumReport(member.Name, report, isAsked)
 		}
@@ -197,7 +153,7 @@ func (c *Core) exchangeChecksums() {
 
 // getNextRequestTime doubles the time between two requests to all voters, up to checksumReportInterval.
 func (c *Core) getNextRequestTime() time.Duration {
-	heldAt, askedAt := c.confirmation.held[0].heldAt, c.confirmation.askedAt
+	heldAt, askedAt := c.applied.HeldSince(), c.confirmation.askedAt
 	return max(heldAt, askedAt) + max(router.HedgeDelay, min(askedAt-heldAt, checksumReportInterval))
 }
 
@@ -205,7 +161,7 @@ func (c *Core) getNextRequestTime() time.Duration {
 func (c *Core) newChecksumReport(firstIndex, lastIndex uint64) *peerwire.ChecksumReport {
 	report := &peerwire.ChecksumReport{LastIndex: lastIndex}
 	for index := lastIndex; index >= firstIndex && len(report.Checksums) < maxReportedChecksums; index-- {
-		checksum, found := c.checksums.find(index)
+		checksum, found := c.applied.FindChecksum(index)
 		if !found {
 			break
 		}

@@ -1,31 +1,34 @@
-// Package replica joins consensus and the state machine into one replica: group commit, the lease
-// clock, read indexes, checksum comparison, and recovery from what the disk holds. Core performs no
+// Package replica is a voter. It joins the packages consensus, primary and apply, and adds read indexes, the comparison
+// of checksums, the repair of damage, and recovery from what the disk holds. Core performs no
 // I/O and reads no clock; the functions in disk.go and replay.go do blocking I/O through interfaces.
 // The server and the simulator drive the same code.
 package replica
 
 import (
+	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // Effects receives the I/O that a Core requests. No method may block or call back into the Core.
-// Persist is served by the function Persist, and Apply by ApplyBatches.
+// Persist is served by the function Persist, and Apply by apply.Batches.
 type Effects interface {
 	consensus.Effects
 	// SetView is for the replica's router.
 	SetView(view router.View)
 	// Publish lets clients see the state up to publication.Position: its events, its results, and every read
 	// that observed no later index.
-	Publish(publication Publication)
+	Publish(publication apply.Publication)
 	// RequestScrub starts a state.Machine.Scrub, and calls Core.PassScrub(number) if it finds no damage.
 	RequestScrub(number uint64)
 	// SaveIdentity starts a Disk.SaveIdentity. The last call takes effect.
@@ -42,18 +45,19 @@ type Options struct {
 // Core is one start of a replica. It is driven like the consensus.Node that it embeds.
 type Core struct {
 	*consensus.Node
-	options  Options
-	effects  Effects
-	now      time.Duration
-	isLoaded bool
+	options Options
+	effects Effects
+	now     time.Duration
 
-	position     state.Position
-	checksums    checksumHistory
+	proposer *primary.Proposer
+	applied  apply.Tracker
+	// position points into applied.
+	position     *state.Position
+	checksums    majorityChecksum
 	confirmation confirmation
 	damage       damageControl
 	incoming     incomingSnapshot
 	view         router.View
-	diskPressure diskPressure
 	reads        []pendingRead
 
 	// identity is the one that this start loaded. savedDisputeByPeer holds the disputes of the latest one.
@@ -66,29 +70,35 @@ type Core struct {
 	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
 	isDiskCopied func() bool
 
-	// The next three fields are from the latest heartbeat.
-	primaryStateFormat uint32
-	primaryCreditBytes int
-	primaryLeaseClock  time.Duration
-	// servedAt is when this replica last saw the cell serving; 0 if it never has.
-	servedAt time.Duration
-	// reportedServedAt is a lower bound from the peers' statuses, which applies while servedAt is 0.
-	reportedServedAt time.Duration
-	startedAt        time.Duration
-	contact          primaryContact
-	extension        proposedExtension
-	// needsClockBaseline is set from the admission until the next heartbeat.
-	needsClockBaseline bool
-	// statusSendTimes holds the times of the latest statuses, at their sequence modulo its length.
-	statusSendTimes [256]time.Duration
 	// primary is nil unless this replica is the primary.
-	primary *primary
+	primary *primaryState
 }
+
+// primaryState holds what this replica checks and awaits as the primary of one term.
+type primaryState struct {
+	term       uint64
+	operations []*operation
+	// agreements and verified belong to the checksum comparison.
+	agreements map[uint64]agreement
+	verified   *peerwire.StateChecksum
+	// isDisputed says that a majority has another checksum. The primary then serves no request.
+	isDisputed   bool
+	isSoleSource bool
+	// scrubByDamagedID holds, for each damaged backup, the number of the primary's scrub that its repair waits for.
+	scrubByDamagedID map[uint64]uint64
+	// discardingID is the backup that may set its data aside after discardRound, or 0.
+	discardingID uint64
+	discardRound consensus.RoundID
+}
+
+// Proposer returns the part that takes the reports on load and on disk space.
+func (c *Core) Proposer() *primary.Proposer { return c.proposer }
 
 // Advance sets the time.
 func (c *Core) Advance(now time.Duration) {
 	c.now = now
 	c.Node.Advance(now)
+	c.proposer.Advance(now)
 	c.SetStateFormat(c.position.Format)
 }
 
@@ -96,8 +106,9 @@ func (c *Core) Advance(now time.Duration) {
 func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 	if message.CommandBatch == nil && message.ReadIndexRequest == nil && message.ChecksumReport == nil {
 		wasAdmissionCommitted := c.IsAdmissionCommitted()
-		if c.Node.Step(peer, message); !wasAdmissionCommitted && c.IsAdmissionCommitted() {
-			c.recordAdmission(message.Status)
+		c.Node.Step(peer, message)
+		if !wasAdmissionCommitted && c.IsAdmissionCommitted() {
+			c.proposer.RecordAdmission(message.Status)
 		}
 	}
 	c.updateRole()
@@ -109,12 +120,9 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 		c.receiveChecksumReport(peer, message.ChecksumReport)
 	case message.Status != nil:
 		c.maybeEndDispute(peer, message.Status)
-		c.recordReportedOutage(message.Status)
+		c.proposer.RecordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
-		c.diskPressure.inherited, c.primaryCreditBytes = message.Heartbeat.DiskPressure, int(message.Heartbeat.CreditBytes)
-		c.primaryStateFormat = message.Heartbeat.StateFormat
-		c.recordPrimaryContact(message.Heartbeat.MatchIndex)
-		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
+		c.proposer.RecordHeartbeat(message.Heartbeat)
 		c.verifyChecksum(message.Heartbeat.Verified)
 		c.followDamageDecision(message.Heartbeat)
 		c.incoming.recordHeartbeat(message, c.now)
@@ -122,38 +130,31 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 		c.enqueueRead(peer, message.ReadIndexRequest)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
-		c.enqueueBatch(message.CommandBatch, message.CommandsDeferrable)
+		c.proposer.EnqueueBatch(message.CommandBatch, message.CommandsDeferrable)
 	case message.HeartbeatReply != nil && c.AcceptsHeartbeatReply(message):
-		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
+		c.proposer.RecordHeartbeatReply(peer, message.FromId, message.HeartbeatReply)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
-		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
-		c.primary.upgrade.supportedByName[peer] = formatReport{message.HeartbeatReply.SupportedStateFormat, c.now}
 		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
 	}
 }
 
-// FinishApply reports the result of ApplyBatches.
+// FinishApply reports the result of apply.Batches.
 func (c *Core) FinishApply(batches []*logwire.CommittedBatch, output *state.Output) {
-	if next := output.Position; next.Index <= c.position.Index || next.Revision < c.position.Revision || next.LeaseClock < c.position.LeaseClock {
-		invariant.Fail("index %d, revision %d and lease clock %v follow %d, %d and %v",
-			next.Index, next.Revision, next.LeaseClock, c.position.Index, c.position.Revision, c.position.LeaseClock)
-	}
 	for _, batch := range batches {
 		c.Node.FinishApply(batch)
 	}
 	c.updateRole()
-	c.recordService(output.StampTerm)
-	c.position = output.Position
-	c.checksums.record(output.Position.Index, output.Checksums)
-	c.holdPublication(Publication{Output: output})
+	c.proposer.RecordService(output.StampTerm)
+	c.applied.Record(output, c.now)
+	c.confirmation.pendingReports = slices.DeleteFunc(c.confirmation.pendingReports, c.compareReport)
 	c.verifyChecksum(nil)
 }
 
 // ResetState reports that a snapshot has replaced the state.
 func (c *Core) ResetState(position state.Position) {
-	c.position, c.checksums = position, checksumHistory{} // The replaced state may have diverged.
-	c.checksums.record(position.Index, []uint64{position.Checksum})
-	c.resetConfirmation()
+	c.applied.Reset(position, c.now)
+	c.position, c.checksums = c.applied.Position(), majorityChecksum{}
+	c.confirmation = confirmation{requestedIndexByPeer: map[string]uint64{}, disputeByPeer: map[string]dispute{}}
 }
 
 // Flush runs due timers and emits all pending effects.
@@ -162,21 +163,20 @@ func (c *Core) Flush() {
 	c.maybeSaveDisputes()
 	c.maybeResignOverChecksum()
 	c.maybeTransferOverDamage()
-	if c.updateRole(); c.isServingPrimary() {
-		c.updateCredit()
+	c.updateRole()
+	if c.isServingPrimary() {
 		// Proposing before the node is drained lets the next entry carry the new commit index.
-		c.proposeEntries()
+		c.proposer.Propose(c.withholdsProposals() || c.hasUnwitnessedDamage(kv.ErrInconsistent))
 		c.continueAdministration()
 	}
 	c.Node.Flush()
-	if c.Primary() == "" || c.contact.probeTerm != c.Term() {
-		c.startContactProbe()
-	}
+	c.proposer.MaybeRestartContactProbe()
 	c.maybeRecordCounterOffset()
 	c.maybeCompleteRecord()
 	c.maybeRevokeRecord()
-	if c.updateRole(); c.isServingPrimary() {
-		c.recordCommits()
+	c.updateRole()
+	if c.isServingPrimary() {
+		c.proposer.RecordCommits()
 		c.primary.isSoleSource = c.isSoleSource()
 	}
 	c.answerReads()
@@ -191,15 +191,10 @@ func (c *Core) NextWakeup() time.Duration {
 			wakeup = min(wakeup, dueAt)
 		}
 	}
-	if c.confirmation.confirmedIndex < c.position.Index {
+	if c.applied.ConfirmedIndex() < c.position.Index {
 		addTimer(c.getNextRequestTime())
 	}
-	if c.primary != nil && c.position.HasDueWork {
-		addTimer(c.primary.pacer.getNextSliceTime())
-	}
-	if c.primary != nil && c.position.NeedsClock {
-		addTimer(c.primary.clock.stampedAt + idleStampInterval)
-	}
+	c.proposer.VisitTimers(addTimer)
 	return wakeup
 }
 
@@ -210,21 +205,24 @@ func (c *Core) updateRole() {
 	isPrimary := c.IsPrimary() && c.StopReason() == nil
 	if c.primary != nil && (!isPrimary || c.primary.term != c.Term()) {
 		c.abandonAdministration()
-		c.diskPressure.inherited = c.getCellDiskPressure()
+		c.proposer.EndTerm()
 		c.primary = nil
 	}
 	if isPrimary && c.primary == nil {
-		c.primary = newPrimary(c.Term(), c.now)
-		c.diskPressure.startTerm(c.now)
-		c.discardReplacedExtension()
-		c.detectOutage()
+		c.primary = &primaryState{
+			term:             c.Term(),
+			agreements:       map[uint64]agreement{},
+			scrubByDamagedID: map[uint64]uint64{},
+		}
+		c.proposer.BeginTerm()
 	}
 }
 
 // Status returns the replica's status.
 func (c *Core) Status() *wire.ReplicaStatus {
 	status := c.Node.Status()
-	status.AppliedIndex, status.Revision, status.StateChecksum = c.position.Index, c.position.Revision, c.position.Checksum
+	status.AppliedIndex, status.Revision = c.position.Index, c.position.Revision
+	status.StateChecksum = c.position.Checksum
 	if status.Problem == "" && c.view.Lagging && (c.IsLagging() || !c.avoidsOwnState()) {
 		status.Problem = "the replica's state lags behind the primary's"
 	}
@@ -235,10 +233,10 @@ func (c *Core) Status() *wire.ReplicaStatus {
 	if status.Problem == "" && c.isDiskCopied() {
 		status.Problem = "the replica has caught up, and is clearing the mark of its copied data directory"
 	}
-	c.addDiskCondition(status)
+	c.proposer.AddDiskCondition(status)
 	c.addDamageCondition(status)
 	c.addDisputeCondition(status)
-	c.addUpgradeCondition(status)
+	c.proposer.AddUpgradeCondition(status)
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
 		times := c.ElectionTimes()
@@ -249,8 +247,13 @@ func (c *Core) Status() *wire.ReplicaStatus {
 			return c.options.GetWallTime(reading).UnixNano()
 		}
 		status.Election = &wire.ElectionTiming{
-			LastHeartbeatUnixNs: convert(times.LastHeartbeat), SuspectedUnixNs: convert(times.Suspected),
-			LeaseEndedUnixNs: convert(times.LeaseEnded), ElectedUnixNs: convert(times.Elected), FirstCommitUnixNs: convert(times.FirstCommit),
+			LastHeartbeatUnixNs: convert(times.LastHeartbeat),
+			SuspectedUnixNs:     convert(times.Suspected),
+			LeaseEndedUnixNs: convert(
+				times.LeaseEnded,
+			),
+			ElectedUnixNs:     convert(times.Elected),
+			FirstCommitUnixNs: convert(times.FirstCommit),
 		}
 	}
 	return status
@@ -264,22 +267,13 @@ type nodeEffects struct {
 
 func (e nodeEffects) Send(peer string, message *peerwire.PeerMessage) {
 	c := e.core
-	if heartbeat := message.Heartbeat; heartbeat != nil {
-		heartbeat.DiskPressure, heartbeat.CreditBytes = c.getCellDiskPressure(), uint32(c.getCreditBytes())
-		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(c.getLeaseClock()), c.position.Format
-		if c.primary != nil {
-			heartbeat.Verified, heartbeat.ConfirmedIndex, heartbeat.SoleSource = c.primary.verified, c.confirmation.confirmedIndex, c.primary.isSoleSource
-			heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)
-		}
+	c.proposer.CompleteMessage(message)
+	if heartbeat := message.Heartbeat; heartbeat != nil && c.primary != nil {
+		heartbeat.Verified, heartbeat.SoleSource = c.primary.verified, c.primary.isSoleSource
+		heartbeat.ConfirmedIndex = c.applied.ConfirmedIndex()
+		heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)
 	} else if reply := message.HeartbeatReply; reply != nil {
-		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
-		reply.SupportedStateFormat = state.FormatVersion
 		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
-	} else if status := message.Status; status != nil {
-		c.statusSendTimes[status.Sequence%uint64(len(c.statusSendTimes))] = c.now
-		if c.servedAt != 0 {
-			status.OutageNs = int64(max(c.now-c.servedAt, 1))
-		}
 	}
 	e.Effects.Send(peer, message)
 }

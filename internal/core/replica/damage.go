@@ -32,7 +32,8 @@ func (c *Core) SetDamage(cause error) {
 	if cause != nil && c.damage.cause == nil {
 		c.options.Logger.Error("the stored state is damaged", "error", cause)
 		if c.IsSoleVoter() {
-			c.requestScrub() // The entry that found the damage may have repaired it, and mutations wait for that result.
+			// The entry that found the damage may have repaired it, and mutations wait for that result.
+			c.requestScrub()
 		}
 	}
 	c.damage.cause = cause
@@ -53,8 +54,8 @@ func (c *Core) LacksIntactPeer() bool { return c.damage.lacksIntactPrimary || c.
 // avoidsOwnState reports whether reads must go to another replica's state.
 func (c *Core) avoidsOwnState() bool { return c.damage.cause != nil && !c.damage.lacksIntactPrimary }
 
-// hasUnwitnessedDamage reports whether the state has damage that wraps kind, no other voter would contradict a result that
-// depends on it, and no operator has accepted that.
+// hasUnwitnessedDamage reports whether the state has damage that wraps kind, no other voter would contradict a result
+// that depends on it, and no operator has accepted that.
 func (c *Core) hasUnwitnessedDamage(kind error) bool {
 	return errors.Is(c.damage.cause, kind) && c.IsSoleVoter() && !c.options.Confirmations.DisputedState
 }
@@ -79,7 +80,8 @@ func (c *Core) SetConnectionCount(connectionCount uint32) {
 }
 
 func (c *Core) maybeTransferOverDamage() {
-	if c.updateRole(); c.primary == nil {
+	c.updateRole()
+	if c.primary == nil {
 		return
 	}
 	c.damage.lacksIntactPrimary = false
@@ -102,7 +104,8 @@ func (c *Core) recordBackupDamage(raftID uint64, reply *peerwire.HeartbeatReply)
 		}
 	case p.scrubByDamagedID[raftID] == 0:
 		p.scrubByDamagedID[raftID] = c.requestScrub()
-	case c.damage.cause == nil && c.damage.passedScrub >= p.scrubByDamagedID[raftID] && !c.IsVoter(p.discardingID) && c.HasMajorityWithout(raftID):
+	case c.damage.cause == nil && c.damage.passedScrub >= p.scrubByDamagedID[raftID] &&
+		!c.IsVoter(p.discardingID) && c.HasMajorityWithout(raftID):
 		p.discardingID, p.discardRound = raftID, c.LatestRound()
 	}
 }
@@ -124,15 +127,29 @@ func (c *Core) addDamageCondition(status *wire.ReplicaStatus) {
 	switch {
 	case c.damage.cause == nil:
 	case c.hasUnwitnessedDamage(kv.ErrInconsistent):
-		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state of the only voter is damaged, so it executes no "+
-			"mutation: restore a backup file, or stop the clients and restart it with --confirm-disputed-state to repair or export its files")
+		status.AddCondition(
+			wire.ConditionSeverity_REFUSING,
+			"no_intact_state",
+			"the stored state of the only voter is damaged, so it executes no "+
+				"mutation: restore a backup file, or stop the clients and restart it with "+
+				"--confirm-disputed-state to repair or export its files",
+		)
 	case c.damage.lacksIntactPrimary:
-		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state is damaged, and no healthy voter has an "+
-			"intact one, so backups and reads of the damaged record fail: start the stopped voters, or run lockcell backup save with only "+
-			`this replica in --endpoints, which starts a scrub, and overwrite the file "PATH" in its log line with `+
-			"lockcell put PATH; do not change the data directory")
+		status.AddCondition(
+			wire.ConditionSeverity_REFUSING,
+			"no_intact_state",
+			"the stored state is damaged, and no healthy voter has an "+
+				"intact one, so backups and reads of the damaged record fail: start the stopped voters, "+
+				"or run lockcell backup save with only "+
+				`this replica in --endpoints, which starts a scrub, and overwrite the file "PATH" `+
+				"in its log line with lockcell put PATH; do not change the data directory",
+		)
 	default:
-		status.AddCondition(wire.ConditionSeverity_WARNING, "state_damaged", "the stored state is damaged: the replica relays its "+
-			"requests, and repairs itself once the other voters are a healthy majority")
+		status.AddCondition(
+			wire.ConditionSeverity_WARNING,
+			"state_damaged",
+			"the stored state is damaged: the replica relays its "+
+				"requests, and repairs itself once the other voters are a healthy majority",
+		)
 	}
 }

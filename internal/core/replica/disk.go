@@ -10,7 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -37,7 +37,12 @@ func IsDataLoss(err error) bool {
 }
 
 // Open starts a replica on disk. getTime reads the clock, after the I/O.
-func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time.Duration) (*Core, *state.Machine, error) {
+func Open(
+	disk MarkedDisk,
+	options Options,
+	effects Effects,
+	getTime func() time.Duration,
+) (*Core, *state.Machine, error) {
 	log, isNew := newRecordedLog(disk.Log(), options.Continuity), disk.Identity() == nil
 	identity, err := loadIdentity(disk, options)
 	if err != nil {
@@ -58,31 +63,40 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 	if err := alignLog(log, position.Index, position.Term); err != nil {
 		return nil, nil, err
 	}
-	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
-	if stored.Incarnations, err = readIncarnations(log, position.Index); err != nil {
+	stored := consensus.StoredState{
+		Identity:      identity,
+		Log:           log,
+		AppliedIndex:  position.Index,
+		Configuration: position.Metadata,
+		DiskTrust:     trust,
+	}
+	stored.Incarnations, err = readIncarnations(log, position.Index)
+	if err != nil {
 		return nil, nil, err
 	}
 	if identity.Genesis == nil {
 		stored.ReplacesMember, stored.IsRestored = log.record.ReplacesMember, position.Revision > 0
 		stored.EarlierCounterOffset = log.record.CounterOffset
-		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
+		stored.StateDigest, err = state.ComputeDigest(disk.Store())
+		if err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
 	}
-	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log, primaryCreditBytes: router.MaxCreditBytes}
-	core.startedAt = core.now
+	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log}
 	core.isDiskCopied = disk.IsCopied
 	core.ResetState(position)
 	core.restoreDisputes()
-	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {
+	core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now)
+	if err != nil {
 		return nil, nil, err
 	}
+	core.proposer = primary.New(core.Node, options.Options, log, core.position, core.now)
 	return core, machine, nil
 }
 
 // SaveAdoption stores the identity with which a core stopped, if it did because it found its cell, and marks the disk
-// of a superseded core. It returns nil in those cases, after which the caller opens the replica again, and otherwise stopReason.
-// It also stores the identity of a consensus.ConflictError.
+// of a superseded core. It returns nil in those cases, after which the caller opens the replica again, and otherwise
+// stopReason. It also stores the identity of a consensus.ConflictError.
 func SaveAdoption(disk MarkedDisk, stopReason error) error {
 	if errors.Is(stopReason, consensus.ErrSuperseded) {
 		return disk.MarkOutdated()
@@ -130,7 +144,8 @@ func decodeIdentity(stored []byte) (*peerwire.Identity, error) {
 // applyGenesis gives a founding member the first entry of the cell. Later members get it in a snapshot.
 func applyGenesis(machine *state.Machine, identity *peerwire.Identity) error {
 	genesis := identity.Genesis
-	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
+	if machine.Position().Index != 0 ||
+		consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
 	initialize := &logwire.Initialize{
@@ -144,13 +159,19 @@ func applyGenesis(machine *state.Machine, identity *peerwire.Identity) error {
 	return err
 }
 
-// alignLog makes the log continue from the state. They differ after the first entry of a cell, after a crash between the
-// installation of a snapshot and the reset of the log, and if the state was flushed before the log had synced its entries.
+// alignLog makes the log continue from the state. They differ after the first entry of a cell, after a crash between
+// the installation of a snapshot and the reset of the log, and if the state was flushed before the log had synced its
+// entries.
 func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 	term, err := log.Term(appliedIndex)
 	switch {
 	case errors.Is(err, raft.ErrCompacted):
-		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", consensus.ErrDataLoss, appliedIndex, log.FirstIndex())
+		return fmt.Errorf(
+			"%w: the state ends at index %d and the log starts at %d",
+			consensus.ErrDataLoss,
+			appliedIndex,
+			log.FirstIndex(),
+		)
 	case err == nil && term == appliedTerm:
 		return nil
 	}
@@ -161,7 +182,7 @@ func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 }
 
 // Persist writes messages from Effects.Persist to log, with at most one fsync unless one of them has
-// a snapshot. installSnapshot must wait for all earlier ApplyBatches, durably replace the state with
+// a snapshot. installSnapshot must wait for all earlier apply.Batches, durably replace the state with
 // the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
 func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func() error) error {
 	needsSync := false
@@ -173,7 +194,11 @@ func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func(
 		}
 		if message.Snapshot != nil {
 			if err := persistSnapshot(log, message, installSnapshot); err != nil {
-				return fmt.Errorf("install the snapshot at index %d: %w", message.Snapshot.GetMetadata().GetIndex(), err)
+				return fmt.Errorf(
+					"install the snapshot at index %d: %w",
+					message.Snapshot.GetMetadata().GetIndex(),
+					err,
+				)
 			}
 		}
 		if hardState == nil && len(message.Entries) == 0 {
@@ -206,11 +231,13 @@ func mergeAppends(messages []*raftpb.Message) (merged []*raftpb.Message) {
 	var last *raftpb.Message
 	for _, message := range messages {
 		if last == nil || last.Snapshot != nil || message.Snapshot != nil ||
-			len(last.Entries) > 0 && len(message.Entries) > 0 && message.Entries[0].GetIndex() != last.Entries[len(last.Entries)-1].GetIndex()+1 {
+			len(last.Entries) > 0 && len(message.Entries) > 0 &&
+				message.Entries[0].GetIndex() != last.Entries[len(last.Entries)-1].GetIndex()+1 {
 			last = &raftpb.Message{Snapshot: message.Snapshot}
 			merged = append(merged, last)
 		}
-		if last.Entries = append(last.Entries, message.Entries...); message.Term != nil {
+		last.Entries = append(last.Entries, message.Entries...)
+		if message.Term != nil {
 			last.Term, last.Vote, last.Commit = message.Term, message.Vote, message.Commit
 		}
 	}
@@ -219,7 +246,10 @@ func mergeAppends(messages []*raftpb.Message) (merged []*raftpb.Message) {
 
 func persistSnapshot(log raftlog.Log, message *raftpb.Message, installSnapshot func() error) error {
 	// The new commit index must wait: until the reset, the log may hold other entries below it.
-	if err := log.Append(&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: new(log.HardState().GetCommit())}, nil); err != nil {
+	if err := log.Append(
+		&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: new(log.HardState().GetCommit())},
+		nil,
+	); err != nil {
 		return err
 	}
 	if err := log.Sync(); err != nil {
@@ -230,21 +260,4 @@ func persistSnapshot(log raftlog.Log, message *raftpb.Message, installSnapshot f
 	}
 	metadata := message.Snapshot.GetMetadata()
 	return log.Reset(metadata.GetIndex(), metadata.GetTerm())
-}
-
-// ApplyBatches applies batches from Effects.Apply. The output has the results for the router with gatewayNonce.
-func ApplyBatches(machine *state.Machine, batches []*logwire.CommittedBatch, gatewayNonce uint64) (*state.Output, error) {
-	var entries []state.Entry
-	for _, batch := range batches {
-		for _, committed := range batch.Entries {
-			entries = append(entries, state.Entry{
-				Index: committed.Index, Term: committed.Term, EncodedBody: committed.Payload, Metadata: committed.Configuration,
-			})
-		}
-	}
-	output, err := machine.Apply(entries, gatewayNonce)
-	if err != nil {
-		return nil, fmt.Errorf("apply the entries from index %d: %w", entries[0].Index, err)
-	}
-	return &output, nil
 }

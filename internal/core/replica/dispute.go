@@ -10,8 +10,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// dispute records that a voter reported other checksums for the unconfirmed entries in [firstIndex, lastIndex]. It keeps
-// this replica from sending its state unconfirmed. It is stored with the identity, because the voter may never return.
+// dispute records that a voter reported other checksums for the unconfirmed entries in [firstIndex, lastIndex]. It
+// keeps this replica from sending its state unconfirmed. It is stored with the identity, because the voter may never
+// return.
 type dispute struct {
 	firstIndex, lastIndex uint64
 	// peerChecksum is the voter's checksum at lastIndex.
@@ -20,19 +21,29 @@ type dispute struct {
 	statusSequence uint64
 }
 
-// restoreDisputes continues the disputes of the previous start. A replay that reaches a peer's checksum confirms the state.
+// restoreDisputes continues the disputes of the previous start. A replay that reaches a peer's checksum confirms the
+// state.
 func (c *Core) restoreDisputes() {
 	c.savedDisputeByPeer = map[string]dispute{}
 	for _, stored := range c.identity.Disputes {
-		c.savedDisputeByPeer[stored.Peer] = dispute{firstIndex: stored.FirstIndex, lastIndex: stored.LastIndex, peerChecksum: stored.PeerChecksum}
+		c.savedDisputeByPeer[stored.Peer] = dispute{
+			firstIndex:   stored.FirstIndex,
+			lastIndex:    stored.LastIndex,
+			peerChecksum: stored.PeerChecksum,
+		}
 		if c.options.Confirmations.DisputedState {
 			c.options.Logger.Warn("an operator has ended a dispute", "peer", stored.Peer, "index", stored.LastIndex)
 			continue
 		}
 		f := &c.confirmation
 		f.disputeByPeer[stored.Peer] = c.savedDisputeByPeer[stored.Peer]
-		f.pendingReports = append(f.pendingReports,
-			peerReport{stored.Peer, &peerwire.ChecksumReport{LastIndex: stored.LastIndex, Checksums: []uint64{stored.PeerChecksum}}})
+		f.pendingReports = append(
+			f.pendingReports,
+			peerReport{
+				stored.Peer,
+				&peerwire.ChecksumReport{LastIndex: stored.LastIndex, Checksums: []uint64{stored.PeerChecksum}},
+			},
+		)
 	}
 }
 
@@ -46,7 +57,10 @@ func (c *Core) maybeSaveDisputes() {
 	for _, peer := range slices.Sorted(maps.Keys(current)) {
 		disputed := current[peer]
 		identity.Disputes = append(identity.Disputes, &peerwire.Dispute{
-			Peer: peer, FirstIndex: disputed.firstIndex, LastIndex: disputed.lastIndex, PeerChecksum: disputed.peerChecksum,
+			Peer:         peer,
+			FirstIndex:   disputed.firstIndex,
+			LastIndex:    disputed.lastIndex,
+			PeerChecksum: disputed.peerChecksum,
 		})
 	}
 	c.effects.SaveIdentity(wire.AppendMessage(nil, identity))
@@ -66,7 +80,8 @@ func (c *Core) maybeEndDispute(peer string, status *peerwire.PeerStatus) {
 	}
 	postdatesReport := status.Phase == peerwire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
 	lacksEntry := postdatesReport && status.LastIndex < disputed.lastIndex
-	cannotApplyEntry := status.DiskTrust == peerwire.DiskTrust_DISK_OUTDATED && status.CommitIndex < disputed.firstIndex &&
+	cannotApplyEntry := status.DiskTrust == peerwire.DiskTrust_DISK_OUTDATED &&
+		status.CommitIndex < disputed.firstIndex &&
 		c.IsSentAfter(status, disputed.statusSequence)
 	voterID := consensus.FindMember(c.Membership(), peer).GetVoterId()
 	if (status.LastIndex == 0 || lacksEntry || cannotApplyEntry) && c.IsInEveryQuorumWithout(voterID) {
@@ -76,8 +91,13 @@ func (c *Core) maybeEndDispute(peer string, status *peerwire.PeerStatus) {
 
 func (c *Core) addDisputeCondition(status *wire.ReplicaStatus) {
 	if peers := slices.Sorted(maps.Keys(c.confirmation.disputeByPeer)); len(peers) > 0 {
-		status.AddCondition(wire.ConditionSeverity_REFUSING, "state_disputed", "the state checksum differs from that of %s, and no replica "+
-			"confirms it: start the stopped voters, or else empty the data directory of the faulty replica and "+
-			"restart the other with --confirm-disputed-state", strings.Join(peers, ", "))
+		status.AddCondition(
+			wire.ConditionSeverity_REFUSING,
+			"state_disputed",
+			"the state checksum differs from that of %s, and no replica "+
+				"confirms it: start the stopped voters, or else empty the data directory of the faulty replica and "+
+				"restart the other with --confirm-disputed-state",
+			strings.Join(peers, ", "),
+		)
 	}
 }

@@ -8,9 +8,20 @@ import (
 )
 
 func TestOnlyContinuingMessagesShareAnAppend(t *testing.T) {
-	newAppend := func(index uint64) *raftpb.Message { return &raftpb.Message{Entries: []*raftpb.Entry{{Index: &index}}} }
+	newAppend := func(index uint64) *raftpb.Message {
+		return &raftpb.Message{Entries: []*raftpb.Entry{{Index: &index}}}
+	}
 	commit := &raftpb.Message{Term: new(uint64(2)), Commit: new(uint64(4))}
-	merged := mergeAppends([]*raftpb.Message{newAppend(4), commit, newAppend(5), newAppend(5), {Snapshot: new(raftpb.Snapshot)}, newAppend(6)})
+	merged := mergeAppends(
+		[]*raftpb.Message{
+			newAppend(4),
+			commit,
+			newAppend(5),
+			newAppend(5),
+			{Snapshot: new(raftpb.Snapshot)},
+			newAppend(6),
+		},
+	)
 	require.Len(t, merged, 4)
 	require.Len(t, merged[0].Entries, 2)
 	require.EqualValues(t, 4, merged[0].GetCommit())

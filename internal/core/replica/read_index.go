@@ -17,7 +17,10 @@ func (c *Core) enqueueRead(peer string, request *peerwire.ReadIndex) {
 	index := slices.IndexFunc(c.reads, func(read pendingRead) bool { return read.peer == peer })
 	if index < 0 {
 		c.reads = append(c.reads, pendingRead{peer, request})
-	} else if queued := c.reads[index].request; queued.GatewayNonce != request.GatewayNonce || queued.Sequence < request.Sequence {
+		return
+	}
+	queued := c.reads[index].request
+	if queued.GatewayNonce != request.GatewayNonce || queued.Sequence < request.Sequence {
 		c.reads[index].request = request
 	}
 }

@@ -14,14 +14,16 @@ import (
 
 func hasReachedRecord(log raftlog.Log, record continuity.Record) bool {
 	hardState := log.HardState()
-	if hardState.GetTerm() < record.Term || hardState.GetTerm() == record.Term && record.Vote != 0 && hardState.GetVote() != record.Vote {
+	if hardState.GetTerm() < record.Term ||
+		hardState.GetTerm() == record.Term && record.Vote != 0 && hardState.GetVote() != record.Vote {
 		return false
 	}
 	term, err := log.Term(record.LastIndex)
 	return record.LastIndex+1 < log.FirstIndex() || err == nil && term == record.LastTerm
 }
 
-// RecordedLog is a Raft log that keeps a continuity record of itself. Its owner calls verifyRecord before the first write.
+// RecordedLog is a Raft log that keeps a continuity record of itself. Its owner calls verifyRecord before the first
+// write.
 type RecordedLog struct {
 	raftlog.Log
 	store continuity.Store
@@ -109,7 +111,8 @@ func (l *RecordedLog) recordDurableState() {
 	hardState, lastIndex := l.HardState(), l.LastIndex()
 	lastTerm, _ := l.Term(lastIndex) // The last index always has a term.
 	l.updateRecord(func(record *continuity.Record) {
-		record.Term, record.Vote, record.LastIndex, record.LastTerm = hardState.GetTerm(), hardState.GetVote(), lastIndex, lastTerm
+		record.Term, record.Vote = hardState.GetTerm(), hardState.GetVote()
+		record.LastIndex, record.LastTerm = lastIndex, lastTerm
 		record.ReplacesMember = record.ReplacesMember && lastIndex == 0
 	})
 }

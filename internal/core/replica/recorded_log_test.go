@@ -35,7 +35,10 @@ func (m *memoryRecordStore) Save(record continuity.Record) {
 // verifyCopy returns the result of a restart on the durable part of disk, and changes neither argument.
 func verifyCopy(t *testing.T, disk *raftlog.MemoryLog, store *memoryRecordStore) peerwire.DiskTrust {
 	t.Helper()
-	trust, err := newRecordedLog(disk.CloneDurable(), &memoryRecordStore{record: store.record, exists: store.exists}).verifyRecord(1, false, func() error { return nil })
+	trust, err := newRecordedLog(
+		disk.CloneDurable(),
+		&memoryRecordStore{record: store.record, exists: store.exists},
+	).verifyRecord(1, false, func() error { return nil })
 	require.NoError(t, err)
 	return trust
 }
@@ -77,7 +80,14 @@ func TestEveryEarlierDiskIsOutdatedAndNoCrashIs(t *testing.T) {
 		write()
 		store.beforeSave()
 		for index, image := range images {
-			require.Equal(t, peerwire.DiskTrust_DISK_OUTDATED, verifyCopy(t, image, store), "image %d after step %d", index, step)
+			require.Equal(
+				t,
+				peerwire.DiskTrust_DISK_OUTDATED,
+				verifyCopy(t, image, store),
+				"image %d after step %d",
+				index,
+				step,
+			)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
@@ -37,9 +38,16 @@ func ReplayLog(store kv.Store, source Disk, lastIndex uint64) error {
 		}
 		batch := &logwire.CommittedBatch{}
 		for _, entry := range entries {
-			batch.Entries = append(batch.Entries, logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: consensus.GetPayload(entry)})
+			batch.Entries = append(
+				batch.Entries,
+				logwire.CommittedEntry{
+					Index:   entry.GetIndex(),
+					Term:    entry.GetTerm(),
+					Payload: consensus.GetPayload(entry),
+				},
+			)
 		}
-		if _, err := ApplyBatches(machine, []*logwire.CommittedBatch{batch}, 0); err != nil {
+		if _, err := apply.Batches(machine, []*logwire.CommittedBatch{batch}, 0); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ type Retention struct {
 // one of them may be the only witness of a divergence. The log brings it to an index at which the two can compare
 // checksums, while a snapshot would replace its state.
 func (c *Core) TruncationLimits() consensus.TruncationLimits {
-	limits, confirmedIndex := c.Node.TruncationLimits(), c.confirmation.confirmedIndex
+	limits, confirmedIndex := c.Node.TruncationLimits(), c.applied.ConfirmedIndex()
 	limits.Snapshot, limits.Replicated = min(limits.Snapshot, confirmedIndex), min(limits.Replicated, confirmedIndex)
 	return limits
 }
@@ -44,8 +44,8 @@ func TruncateLog(disk Disk, limits consensus.TruncationLimits, retention Retenti
 // enforceMaxLogSize drops entries up to index until log has at most maxBytes. Truncate rounds retainBytes up
 // to a record boundary, so the margin below maxBytes doubles until it passes one.
 func enforceMaxLogSize(log raftlog.Log, index, maxBytes uint64) error {
-	for marginBytes := uint64(0); marginBytes <= maxBytes && log.SizeBytes() > maxBytes; marginBytes = 2*marginBytes + 1 {
-		if err := log.Truncate(index, maxBytes-marginBytes); err != nil {
+	for margin := uint64(0); margin <= maxBytes && log.SizeBytes() > maxBytes; margin = 2*margin + 1 {
+		if err := log.Truncate(index, maxBytes-margin); err != nil {
 			return fmt.Errorf("truncate the log to %d bytes: %w", maxBytes, err)
 		}
 	}

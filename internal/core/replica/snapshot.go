@@ -41,7 +41,10 @@ type incomingSnapshot struct {
 
 func (s *incomingSnapshot) recordHeartbeat(message *peerwire.PeerMessage, now time.Duration) {
 	heartbeat := message.Heartbeat
-	s.primaryID, s.heartbeatAt, s.anyConfirmedIndex = message.FromId, now, max(s.anyConfirmedIndex, heartbeat.ConfirmedIndex)
+	s.primaryID, s.heartbeatAt, s.anyConfirmedIndex = message.FromId, now, max(
+		s.anyConfirmedIndex,
+		heartbeat.ConfirmedIndex,
+	)
 	if heartbeat.Term == s.senderTerm {
 		s.confirmedIndex = max(s.confirmedIndex, heartbeat.ConfirmedIndex)
 	}
@@ -52,18 +55,19 @@ func (s *incomingSnapshot) recordHeartbeat(message *peerwire.PeerMessage, now ti
 
 // KeepsFlushedState reports whether the state is unconfirmed. A flush would then replace the last confirmed state with
 // one that may have diverged, so the caller defers those that can wait.
-func (c *Core) KeepsFlushedState() bool { return len(c.confirmation.held) > 0 }
+func (c *Core) KeepsFlushedState() bool { return c.applied.HoldsOutput() }
 
 // DefersSending reports whether a snapshot that became due at appliedIndex still waits for a confirmation.
 func (c *Core) DefersSending(appliedIndex uint64) bool {
-	f := &c.confirmation
-	return f.confirmedIndex < appliedIndex && (len(f.held) == 0 || c.now-f.held[0].heldAt < snapshotConfirmationTimeout)
+	return c.applied.ConfirmedIndex() < appliedIndex &&
+		(!c.applied.HoldsOutput() || c.now-c.applied.HeldSince() < snapshotConfirmationTimeout)
 }
 
-// SendsFlushedState reports whether that snapshot is the state at flushed instead of the current one. Its receiver applies
-// the unconfirmed entries itself, and so confirms or disputes them. An earlier configuration may not name the receiver.
+// SendsFlushedState reports whether that snapshot is the state at flushed instead of the current one. Its receiver
+// applies the unconfirmed entries itself, and so confirms or disputes them. An earlier configuration may not name the
+// receiver.
 func (c *Core) SendsFlushedState(appliedIndex uint64, flushed state.Position) bool {
-	return c.confirmation.confirmedIndex < appliedIndex && bytes.Equal(flushed.Metadata, c.position.Metadata)
+	return c.applied.ConfirmedIndex() < appliedIndex && bytes.Equal(flushed.Metadata, c.position.Metadata)
 }
 
 // isSoleSource reports whether the primary has the only running copy of the state that is not known to be
@@ -71,11 +75,13 @@ func (c *Core) SendsFlushedState(appliedIndex uint64, flushed state.Position) bo
 // the cell can serve again only from an unconfirmed one.
 func (c *Core) isSoleSource() bool {
 	for peer := range c.confirmation.disputeByPeer {
-		if voterID := consensus.FindMember(c.Membership(), peer).GetVoterId(); voterID != 0 && c.primary.scrubByDamagedID[voterID] == 0 {
+		if voterID := consensus.FindMember(c.Membership(), peer).
+			GetVoterId(); voterID != 0 &&
+			c.primary.scrubByDamagedID[voterID] == 0 {
 			return false
 		}
 	}
-	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0 && !c.AwaitsRecoveringVoter()
+	return c.applied.ConfirmedIndex() < c.position.Index && c.findIntactBackup() == 0 && !c.AwaitsRecoveringVoter()
 }
 
 // withholdsProposals reports whether the primary has applied no entry of its term, and a backup would be a better
@@ -85,10 +91,8 @@ func (c *Core) withholdsProposals() bool {
 	if c.position.Term == c.primary.term {
 		return false
 	}
-	for _, appliedIndex := range c.primary.pacer.appliedIndexByID {
-		if appliedIndex > c.CommitIndex() && c.confirmation.confirmedIndex < c.position.Index && !c.IsCaughtUp() {
-			return true // As the primary, that backup would bring both to an index at which they can compare checksums.
-		}
+	if c.proposer.HasBackupBeyondCommit() && c.applied.ConfirmedIndex() < c.position.Index && !c.IsCaughtUp() {
+		return true // As the primary, that backup would bring both to an index at which they can compare checksums.
 	}
 	return c.damage.cause != nil || c.AwaitsColdStartCommit() // The snapshot that it needs can still reveal damage.
 }
@@ -120,7 +124,9 @@ func (c *Core) OfferSnapshot(position state.Position) SnapshotDecision {
 		return SnapshotRefused
 	case !isCommitted, !isConfirmed && !lacksWitness:
 		return SnapshotDeferred
-	case c.StepSnapshot(logwire.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}):
+	case c.StepSnapshot(logwire.CommittedEntry{
+		Index: position.Index, Term: position.Term, Configuration: position.Metadata,
+	}):
 		return SnapshotAccepted
 	default:
 		return SnapshotRefused

@@ -17,7 +17,12 @@ type StoredCell struct {
 }
 
 // DecodeStoredCell takes the configured name and peers of a replica, and its stored identity and position.
-func DecodeStoredCell(name string, peers map[string]string, storedIdentity []byte, position state.Position) (StoredCell, error) {
+func DecodeStoredCell(
+	name string,
+	peers map[string]string,
+	storedIdentity []byte,
+	position state.Position,
+) (StoredCell, error) {
 	identity, err := decodeIdentity(storedIdentity)
 	if err != nil {
 		return StoredCell{}, err

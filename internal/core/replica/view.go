@@ -1,20 +1,14 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/rookline/lockcell/internal/core/router"
 )
-
-func (c *Core) getLeaseClock() time.Duration {
-	return max(c.position.LeaseClock, c.primaryLeaseClock)
-}
 
 func (c *Core) updateView() {
 	view := router.View{
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
-		LeaseClock: c.getLeaseClock(), CreditBytes: c.getCreditBytes(), Membership: c.Membership(),
-		StateFormat: max(c.position.Format, c.primaryStateFormat),
+		LeaseClock: c.proposer.GetLeaseClock(), CreditBytes: c.proposer.GetCreditBytes(), Membership: c.Membership(),
+		StateFormat: c.proposer.GetStateFormat(),
 	}
 	view.Stale = view.Lagging && c.IsStale()
 	if c.avoidsOwnState() && c.primary == nil {

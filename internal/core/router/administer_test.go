@@ -27,15 +27,20 @@ func TestRejectionOfResentAdministrationIsAnUnknownOutcome(t *testing.T) {
 		var actual *wire.Response
 		r := New("gateway", 1, droppingEffects{})
 		r.Submit(&Call{
-			Request: &wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{Action: test.action, Name: "removed"}}},
-			Done:    func(response *wire.Response) { actual = response },
+			Request: &wire.Request{
+				Operation: &wire.Request_Administer{Administer: &wire.Administer{Action: test.action, Name: "removed"}},
+			},
+			Done: func(response *wire.Response) { actual = response },
 		})
 		for term := range test.sendCount {
 			r.SetView(View{Primary: "primary", Term: term})
 			r.Flush()
 		}
 		rejection := wire.NewErrorResponse(wire.Code_NOT_FOUND, "no such member")
-		r.Step("primary", &peerwire.PeerMessage{RelayReply: &peerwire.RelayReply{GatewayNonce: 1, Token: 1, Response: rejection}})
+		r.Step(
+			"primary",
+			&peerwire.PeerMessage{RelayReply: &peerwire.RelayReply{GatewayNonce: 1, Token: 1, Response: rejection}},
+		)
 		require.Equal(t, test.expected, actual.GetError().GetCode(), "%+v", test)
 	}
 }

@@ -40,7 +40,10 @@ func newConfirmerSet(ownName string, view View, previousPrimary string) confirme
 		index := memberIndex
 		if member.VoterId != 0 && member.Name != view.Primary {
 			index = len(set.candidates)
-			set.candidates = append(set.candidates, confirmer{name: member.Name, rank: index, isLate: member.Name == previousPrimary})
+			set.candidates = append(
+				set.candidates,
+				confirmer{name: member.Name, rank: index, isLate: member.Name == previousPrimary},
+			)
 		}
 		if member.Name == ownName {
 			ownIndex = index
@@ -79,7 +82,8 @@ func (s *confirmerSet) sendRequests(sequence uint64, asksAll bool, now time.Dura
 // markLate marks the candidates whose replies overdue lacks. overdue can be nil.
 func (s *confirmerSet) markLate(overdue *readGroup) {
 	for i := range s.candidates {
-		if candidate := &s.candidates[i]; overdue != nil && candidate.answeredSequence < min(candidate.askedSequence, overdue.sequence) {
+		if candidate := &s.candidates[i]; overdue != nil &&
+			candidate.answeredSequence < min(candidate.askedSequence, overdue.sequence) {
 			candidate.isLate = true
 		}
 	}
@@ -99,13 +103,15 @@ func (s *confirmerSet) recordReply(peer string, reply *peerwire.ReadIndex) {
 	}
 }
 
-// confirms reports whether answer, which can be nil, has a read index for the reads that preceded the request with sequence.
+// confirms reports whether answer, which can be nil, has a read index for the reads that preceded the request with
+// sequence.
 func (s *confirmerSet) confirms(answer *peerwire.ReadIndex, sequence uint64) bool {
 	hasMajority := func(voterIDs []uint64, offset int) bool {
 		reportCount := 0
 		for i, raftID := range voterIDs {
 			if reply := s.replyByRaftID[raftID]; reply != nil &&
-				(offset+i >= len(answer.VoterIncarnations) || reply.Incarnation == answer.VoterIncarnations[offset+i]) &&
+				(offset+i >= len(answer.VoterIncarnations) ||
+					reply.Incarnation == answer.VoterIncarnations[offset+i]) &&
 				(reply.Sequence >= sequence || defect.IsEnabled(defect.ConfirmReadWithOldReply)) &&
 				(reply.Term <= answer.Term || defect.IsEnabled(defect.ConfirmReadInLaterTerm)) {
 				reportCount++
@@ -114,5 +120,6 @@ func (s *confirmerSet) confirms(answer *peerwire.ReadIndex, sequence uint64) boo
 		return reportCount > len(voterIDs)/2
 	}
 	return answer.GetIndex() != 0 &&
-		(answer.Leased || hasMajority(answer.VoterIds, 0) && (len(answer.OutgoingVoterIds) == 0 || hasMajority(answer.OutgoingVoterIds, len(answer.VoterIds))))
+		(answer.Leased || hasMajority(answer.VoterIds, 0) &&
+			(len(answer.OutgoingVoterIds) == 0 || hasMajority(answer.OutgoingVoterIds, len(answer.VoterIds))))
 }

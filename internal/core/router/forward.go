@@ -61,8 +61,9 @@ type lane struct {
 	sentBytes, finishedBytes int
 	// progressAt is the time of the latest answer, or of the first send after all were answered.
 	progressAt time.Duration
-	// expired holds the writes that have passed their deadline and may still be queued at the primary, in the order of their tokens.
-	// They keep their expiredBytes of the window: once most writes wait that long, nothing else bounds that queue.
+	// expired holds the writes that have passed their deadline and may still be queued at the primary, in the order of
+	// their tokens. They keep their expiredBytes of the window: once most writes wait that long, nothing else bounds
+	// that queue.
 	expired      []expiredWrite
 	expiredBytes int
 }
@@ -83,7 +84,11 @@ func (l *lane) recordResult(token uint64, now time.Duration) {
 }
 
 func (l *lane) hasExpiredWrite(token uint64) bool {
-	_, isFound := slices.BinarySearchFunc(l.expired, token, func(write expiredWrite, token uint64) int { return cmp.Compare(write.token, token) })
+	_, isFound := slices.BinarySearchFunc(
+		l.expired,
+		token,
+		func(write expiredWrite, token uint64) int { return cmp.Compare(write.token, token) },
+	)
 	return isFound
 }
 
@@ -152,13 +157,15 @@ func (r *Router) sendQueued() {
 			} else {
 				direct = append(direct, command)
 			}
-			if batchBytes += call.sizeBytes; batchBytes >= maxBatchBytes {
+			batchBytes += call.sizeBytes
+			if batchBytes >= maxBatchBytes {
 				r.sendCommands(direct, relayed)
 				direct, relayed, batchBytes = nil, nil, 0
 			}
 		}
 		clear(queue[:takenCount])
-		if f.lanes[index].queue = queue[takenCount:]; takenCount == len(queue) {
+		f.lanes[index].queue = queue[takenCount:]
+		if takenCount == len(queue) {
 			f.lanes[index].queue = queue[:0]
 		}
 	}
@@ -168,11 +175,17 @@ func (r *Router) sendQueued() {
 func (r *Router) sendCommands(direct, relayed []*logwire.Command) {
 	if len(direct) > 0 {
 		batch := wire.AppendMessage(nil, &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
-		isUrgent := slices.ContainsFunc(direct, func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() })
+		isUrgent := slices.ContainsFunc(
+			direct,
+			func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() },
+		)
 		r.effects.Send(r.view.Primary, &peerwire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
 	}
 	if len(relayed) > 0 {
-		r.effects.Send(r.view.Primary, &peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}})
+		r.effects.Send(
+			r.view.Primary,
+			&peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}},
+		)
 	}
 }
 
@@ -202,7 +215,11 @@ func (r *Router) makeRepeatable(call *Call) {
 	case request.Class() != wire.ClassMutation, request.Id != nil, request.GetRenewSessions() != nil,
 		len(request.GetCreateSession().GetNonce()) > 0, defect.IsEnabled(defect.SkipGatewayRequestID):
 	default:
-		request.Id = &wire.RequestId{GatewayNonce: r.nonce, Number: call.token, ExpiresAtNs: int64(r.view.LeaseClock + gatewayIDLifetime)}
+		request.Id = &wire.RequestId{
+			GatewayNonce: r.nonce,
+			Number:       call.token,
+			ExpiresAtNs:  int64(r.view.LeaseClock + gatewayIDLifetime),
+		}
 	}
 }
 
@@ -237,8 +254,10 @@ func (r *Router) isInDoubt(call *Call, response *wire.Response) bool {
 	}
 	code := response.Error.Code
 	mayHaveMissedResult := call.wasRelayed || call.resetCount != r.forwarder.resetCount
-	precedesDeduplication := code == wire.Code_PERMISSION_DENIED || code == wire.Code_QUOTA_EXCEEDED || code.IsRetryable()
-	return precedesDeduplication || mayHaveMissedResult && code == wire.Code_SESSION_EXPIRED && call.Request.Id.SessionId != 0
+	precedesDeduplication := code == wire.Code_PERMISSION_DENIED || code == wire.Code_QUOTA_EXCEEDED ||
+		code.IsRetryable()
+	return precedesDeduplication ||
+		mayHaveMissedResult && code == wire.Code_SESSION_EXPIRED && call.Request.Id.SessionId != 0
 }
 
 func (r *Router) finish(call *Call, response *wire.Response) {
@@ -271,10 +290,18 @@ func (r *Router) checkLaneTimeouts() {
 		lane := &r.forwarder.lanes[index]
 		lane.sent, lane.queue = r.expireOldest(lane.sent), r.expireOldest(lane.queue)
 		if lane.finishedBytes > lane.sentBytes {
-			lane.sent, lane.finishedBytes = slices.DeleteFunc(lane.sent, func(call *Call) bool { return call.finished }), 0
+			lane.sent, lane.finishedBytes = slices.DeleteFunc(
+				lane.sent,
+				func(call *Call) bool { return call.finished },
+			), 0
 		}
 		if (len(lane.sent) == 0) != (lane.sentBytes == 0) {
-			invariant.Fail("lane %d has %d sent calls and %d bytes of its window in use", index, len(lane.sent), lane.sentBytes)
+			invariant.Fail(
+				"lane %d has %d sent calls and %d bytes of its window in use",
+				index,
+				len(lane.sent),
+				lane.sentBytes,
+			)
 		}
 		timeout := laneStallTimeout * time.Duration(1+lane.getUsedWindowBytes()/(maxBatchBytes/2))
 		if lane.getUsedWindowBytes() > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {

@@ -87,7 +87,8 @@ func (r *Router) relayRead(call *Call) {
 	r.enqueue(call)
 }
 
-// checkConfirmationTimeout detects that this replica reaches the primary but no majority, which the primary may still reach.
+// checkConfirmationTimeout detects that this replica reaches the primary but no majority, which the primary may still
+// reach.
 func (r *Router) checkConfirmationTimeout() {
 	reads := &r.reader
 	index := slices.IndexFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
@@ -103,7 +104,8 @@ func (r *Router) checkConfirmationTimeout() {
 // findUnhedgedGroup returns the oldest group that lacks only a confirmation for which more voters can be asked, or nil.
 func (reads *reader) findUnhedgedGroup() *readGroup {
 	for i := range reads.groups {
-		if group := &reads.groups[i]; group.answer != nil && !group.isConfirmed && group.sequence > reads.broadcastSequence {
+		if group := &reads.groups[i]; group.answer != nil && !group.isConfirmed &&
+			group.sequence > reads.broadcastSequence {
 			return group
 		}
 	}
@@ -116,7 +118,8 @@ func (reads *reader) getRetryTime() (retryTime time.Duration, isNeeded bool) {
 		return group.answeredAt + HedgeDelay, true
 	}
 	return reads.sentAt + readRetryInterval,
-		reads.timedOut != nil || slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
+		reads.timedOut != nil ||
+			slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
 }
 
 // receiveReadIndex accepts an index from the primary of any term, since the confirmation decides whether it is valid.
@@ -135,7 +138,8 @@ func (r *Router) receiveReadIndex(peer string, reply *peerwire.ReadIndex) {
 		if reply.Index != 0 && reply.Term > group.answer.GetTerm() {
 			group.answer, group.answeredAt = reply, r.now
 		}
-		if group.isConfirmed = reads.confirmers.confirms(group.answer, group.sequence); !group.isConfirmed && reads.confirmers.confirms(reply, group.sequence) {
+		group.isConfirmed = reads.confirmers.confirms(group.answer, group.sequence)
+		if !group.isConfirmed && reads.confirmers.confirms(reply, group.sequence) {
 			group.answer, group.isConfirmed = reply, true // The voters have changed, or the primary has a lease now.
 		}
 	}

@@ -11,7 +11,8 @@ import (
 const (
 	// maxQueuedReplyBytes fills the largest send window of a peer connection.
 	maxQueuedReplyBytes = 1 << 20
-	// maxExecutingBytes bounds the replies of the reads that are executing for one gateway, at their largest possible size.
+	// maxExecutingBytes bounds the replies of the reads that are executing for one gateway, at their largest possible
+	// size.
 	maxExecutingBytes = 2 * wire.MaxClientFrameBytes
 )
 

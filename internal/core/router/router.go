@@ -18,7 +18,8 @@ import (
 const (
 	// CallTimeout is how long a request may wait for a primary and its result.
 	CallTimeout = 10 * time.Second
-	// readRetryInterval spaces the requests for a read that all voters have failed to confirm, and those to a late confirmer.
+	// readRetryInterval spaces the requests for a read that all voters have failed to confirm, and those to a late
+	// confirmer.
 	readRetryInterval = 250 * time.Millisecond
 	// HedgeDelay is how long a replica waits for the confirmation of its preferred peer before it asks all voters.
 	HedgeDelay = 4 * time.Millisecond
@@ -53,7 +54,8 @@ type View struct {
 	LeaseClock time.Duration
 	// StateFormat is a lower bound of the format of the primary's state.
 	StateFormat uint32
-	// CreditBytes is the primary's bound on this gateway's unanswered small, and large, mutations. One is always allowed.
+	// CreditBytes is the primary's bound on this gateway's unanswered small, and large, mutations. One is always
+	// allowed.
 	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.
 	Membership *peerwire.Membership
@@ -195,5 +197,10 @@ func (r *Router) NextWakeup() time.Duration {
 }
 
 func (r *Router) newUnavailableResponse() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q received no answer from a primary within %v", r.name, CallTimeout)
+	return wire.NewErrorResponse(
+		wire.Code_UNAVAILABLE,
+		"replica %q received no answer from a primary within %v",
+		r.name,
+		CallTimeout,
+	)
 }

@@ -115,7 +115,11 @@ func TestStalledLaneResendsWithTheSameRequestID(t *testing.T) {
 		require.Len(t, f.commands, 2+resendCount)
 	}
 	for _, command := range f.commands {
-		expected := &wire.RequestId{GatewayNonce: testNonce, Number: 1, ExpiresAtNs: int64(time.Hour + gatewayIDLifetime)}
+		expected := &wire.RequestId{
+			GatewayNonce: testNonce,
+			Number:       1,
+			ExpiresAtNs:  int64(time.Hour + gatewayIDLifetime),
+		}
 		require.EqualExportedValues(t, expected, command.Request.Id)
 	}
 }
@@ -245,7 +249,12 @@ func TestCreditLimitsOnlyMutationsWithoutPriority(t *testing.T) {
 
 func TestDeposedPrimaryForwardsOnlyItsOwnCalls(t *testing.T) {
 	f := newFixture(t, View{Primary: "gateway"})
-	f.router.Step("backup", &peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{Commands: []*logwire.Command{{Request: newWrite(0)}}}})
+	f.router.Step(
+		"backup",
+		&peerwire.PeerMessage{
+			RelayRequest: &logwire.CommandBatch{Commands: []*logwire.Command{{Request: newWrite(0)}}},
+		},
+	)
 	own := f.submit(newWrite(0))
 	require.Len(t, f.takeSentTokens(), 2)
 	f.router.SetView(View{Primary: "successor", CreditBytes: MaxCreditBytes})
@@ -292,7 +301,9 @@ func TestWritesThatTimeOutDoNotLengthenThePrimarysQueue(t *testing.T) {
 
 func TestWindowOfALostWriteIsFreed(t *testing.T) {
 	for name, reportLoss := range map[string]func(f *fixture, laterToken uint64){
-		"new primary":  func(f *fixture, _ uint64) { f.router.SetView(View{Primary: "other", CreditBytes: MaxCreditBytes}) },
+		"new primary": func(f *fixture, _ uint64) {
+			f.router.SetView(View{Primary: "other", CreditBytes: MaxCreditBytes})
+		},
 		"reconnect":    func(f *fixture, _ uint64) { f.router.ReportReconnect("primary") },
 		"later result": func(f *fixture, laterToken uint64) { f.router.Complete(laterToken, &wire.Response{}) },
 		"stall":        func(f *fixture, _ uint64) { f.advanceTime(laneStallTimeout + timeStep) },

@@ -9,7 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/gateway"
-	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/network/tcpstate"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -83,7 +83,7 @@ func (l *admittingListener) Accept() (net.Conn, error) {
 			_ = socket.Close() // Its client has stopped waiting.
 			continue
 		}
-		if report := l.service.config.ReportBacklog; report != nil && state.InputAge >= replica.MinBacklogDelay {
+		if report := l.service.config.ReportBacklog; report != nil && state.InputAge >= primary.MinBacklogDelay {
 			report()
 		}
 		l.admittedCount++

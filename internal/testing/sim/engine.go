@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
@@ -182,7 +183,7 @@ func (e *engine) applyQueued() {
 	if e.divergesNext && first.Payload != nil {
 		e.corruptEntry(first)
 	}
-	output, err := replica.ApplyBatches(e.machine, batches, p.gatewayNonce)
+	output, err := apply.Batches(e.machine, batches, p.gatewayNonce)
 	e.simulation.requireNoError(err)
 	e.simulation.log.checkState(e, output.Position)
 	p.finishAfterWork(&p.applier, e.simulation.countTimedCommands(batches), func() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/apply"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -23,7 +24,7 @@ const (
 )
 
 // Publish checks that no client sees anything of a diverged state.
-func (p *process) Publish(publication replica.Publication) {
+func (p *process) Publish(publication apply.Publication) {
 	s, position := p.simulation, publication.Position
 	// The checker has no log before the first election.
 	if position.Index != 0 && s.log.getLastIndex() != 0 && position.Checksum != s.log.getEntry(position.Index).checksum {

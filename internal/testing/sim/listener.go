@@ -6,7 +6,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
-	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -41,7 +41,7 @@ func (p *process) acceptConnection() {
 		p.useCPUForClient(acceptCost, acceptNext)
 		return
 	}
-	if p.simulation.now-first.arrivedAt >= replica.MinBacklogDelay {
+	if p.simulation.now-first.arrivedAt >= primary.MinBacklogDelay {
 		p.post(node.Func((*node.Node).ReportConnectionBacklog))
 	}
 	p.setUpConnection(first, acceptNext)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -47,7 +48,7 @@ func (s *simulation) runWithConnectionBacklog(duration time.Duration) {
 	for range duration / reportInterval {
 		for _, h := range s.hosts {
 			if h.getEngine() != nil {
-				h.postToCore((*replica.Core).ReportConnectionBacklog)
+				h.postToCore(func(core *replica.Core) { core.Proposer().ReportConnectionBacklog() })
 			}
 		}
 		s.runFor(reportInterval)
@@ -92,7 +93,7 @@ func TestCrashedSessionExpiresDuringFailoversWithABacklog(t *testing.T) {
 func TestBacklogWithoutARecentFailoverDelaysNoExpiry(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
 		crashed := s.addClientWithSession(wire.DefaultSessionLease)
-		s.runWithConnectionBacklog(wire.GracePeriod + replica.MinBacklogDelay)
+		s.runWithConnectionBacklog(wire.GracePeriod + primary.MinBacklogDelay)
 		crashed.crash()
 		s.runWithConnectionBacklog(maxTakeoverTime)
 		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")

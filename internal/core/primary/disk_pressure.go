@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"time"
@@ -14,8 +14,8 @@ const diskReportLifetime = 5 * time.Second
 const maxDiskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 
 // diskPressure decides when the cell refuses requests for lack of space. Backups report their own pressure in
-// heartbeat replies. The primary puts the lowest that a majority can bear into each entry, so that every replica refuses
-// the same commands, and a retry of an executed command still gets its stored result.
+// heartbeat replies. The primary puts the lowest that a majority can bear into each entry, so that every replica
+// refuses the same commands, and a retry of an executed command still gets its stored result.
 type diskPressure struct {
 	own logwire.DiskPressure
 	// inherited is the cell's pressure when this replica last heard from another primary.
@@ -35,15 +35,15 @@ type diskReport struct {
 }
 
 // SetDiskPressure reports the pressure of this replica's own disk.
-func (c *Core) SetDiskPressure(pressure logwire.DiskPressure) { c.diskPressure.own = pressure }
+func (p *Proposer) SetDiskPressure(pressure logwire.DiskPressure) { p.diskPressure.own = pressure }
 
-// ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is the
-// primary and the cell refuses writes, the next entry drops the histories.
-func (c *Core) ReportOversizedHistories() { c.diskPressure.hasOversizedHistories = true }
+// ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is
+// the primary and the cell refuses writes, the next entry drops the histories.
+func (p *Proposer) ReportOversizedHistories() { p.diskPressure.hasOversizedHistories = true }
 
-func (c *Core) takeHistoryDrop() bool {
-	isDue := c.diskPressure.hasOversizedHistories && c.getCellDiskPressure() != logwire.DiskPressure_DISK_PRESSURE_NONE
-	c.diskPressure.hasOversizedHistories = false
+func (p *Proposer) takeHistoryDrop() bool {
+	isDue := p.diskPressure.hasOversizedHistories && p.getCellDiskPressure() != logwire.DiskPressure_DISK_PRESSURE_NONE
+	p.diskPressure.hasOversizedHistories = false
 	return isDue
 }
 
@@ -53,20 +53,28 @@ func (d *diskPressure) startTerm(now time.Duration) {
 }
 
 // recordReport ignores the free space of a backup whose log is not current: commits cannot use it.
-func (d *diskPressure) recordReport(raftID uint64, pressure logwire.DiskPressure, isLogCurrent bool, now time.Duration) {
+func (d *diskPressure) recordReport(
+	raftID uint64,
+	pressure logwire.DiskPressure,
+	isLogCurrent bool,
+	now time.Duration,
+) {
 	if isLogCurrent || pressure != logwire.DiskPressure_DISK_PRESSURE_NONE {
 		d.reports[raftID], d.highest = diskReport{pressure, now}, max(d.highest, pressure)
 	}
 }
 
-func (c *Core) getCellDiskPressure() logwire.DiskPressure {
-	if c.primary == nil {
-		return c.diskPressure.inherited
+func (p *Proposer) getCellDiskPressure() logwire.DiskPressure {
+	if p.term == nil {
+		return p.diskPressure.inherited
 	}
-	return c.diskPressure.computeForMajority(c.now, c.GetMajorityValue)
+	return p.diskPressure.computeForMajority(p.now, p.node.GetMajorityValue)
 }
 
-func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64) logwire.DiskPressure {
+func (d *diskPressure) computeForMajority(
+	now time.Duration,
+	getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64,
+) logwire.DiskPressure {
 	if max(d.own, d.highest) == logwire.DiskPressure_DISK_PRESSURE_NONE {
 		return logwire.DiskPressure_DISK_PRESSURE_NONE
 	}
@@ -88,9 +96,10 @@ func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue fu
 	return min(maxDiskPressure-logwire.DiskPressure(margin), highestAnswering)
 }
 
-func (c *Core) addDiskCondition(status *wire.ReplicaStatus) {
+// AddDiskCondition adds a condition to status while the cell refuses requests for lack of space.
+func (p *Proposer) AddDiskCondition(status *wire.ReplicaStatus) {
 	refused := "file writes"
-	switch c.getCellDiskPressure() {
+	switch p.getCellDiskPressure() {
 	case logwire.DiskPressure_DISK_PRESSURE_NONE:
 		return
 	case logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES:
@@ -99,6 +108,10 @@ func (c *Core) addDiskCondition(status *wire.ReplicaStatus) {
 	case logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH:
 		refused = "file writes, acquires and other requests that need space"
 	}
-	status.AddCellCondition(wire.ConditionSeverity_REFUSING, "disks_full",
-		"%s are refused, because no majority of the replicas has disk space; delete files, or free or add space", refused)
+	status.AddCellCondition(
+		wire.ConditionSeverity_REFUSING,
+		"disks_full",
+		"%s are refused, because no majority of the replicas has disk space; delete files, or free or add space",
+		refused,
+	)
 }

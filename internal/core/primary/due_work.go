@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"slices"
@@ -30,7 +30,8 @@ type slicePacer struct {
 func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, majorityIndex, slowestIndex uint64) {
 	p.unappliedIndexes = slices.DeleteFunc(p.unappliedIndexes, func(index uint64) bool {
 		if index <= commitIndex {
-			if p.busyAt, p.lastCommittedIndex = now, index; index > majorityIndex {
+			p.busyAt, p.lastCommittedIndex = now, index
+			if index > majorityIndex {
 				p.majorityBusyAt = now
 			}
 		}
@@ -52,19 +53,19 @@ func (p *slicePacer) getNextSliceTime() time.Duration {
 	return min(busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
 }
 
-func (c *Core) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
+func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
 	if isSelf {
-		return c.position.Index
+		return p.position.Index
 	}
-	return c.primary.pacer.appliedIndexByID[raftID]
+	return p.term.pacer.appliedIndexByID[raftID]
 }
 
 // getSlowestAppliedIndex disregards a backup that is down or is catching up on the log.
-func (c *Core) getSlowestAppliedIndex() uint64 {
-	slowestIndex := c.CommitIndex()
-	if c.position.HasDueWork {
-		for raftID, index := range c.primary.pacer.appliedIndexByID {
-			if c.IsLogCurrent(raftID) {
+func (p *Proposer) getSlowestAppliedIndex() uint64 {
+	slowestIndex := p.node.CommitIndex()
+	if p.position.HasDueWork {
+		for raftID, index := range p.term.pacer.appliedIndexByID {
+			if p.node.IsLogCurrent(raftID) {
 				slowestIndex = min(slowestIndex, index)
 			}
 		}
@@ -72,4 +73,4 @@ func (c *Core) getSlowestAppliedIndex() uint64 {
 	return slowestIndex
 }
 
-func (c *Core) isSliceAllowed() bool { return c.now >= c.primary.pacer.getNextSliceTime() }
+func (p *Proposer) isSliceAllowed() bool { return p.now >= p.term.pacer.getNextSliceTime() }

@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"time"
@@ -20,11 +20,11 @@ const (
 // ReportConnectionBacklog reports that a client has waited for MinBacklogDelay until this replica accepted its
 // connection. It has an effect only within the grace period after an election or an outage, so that a flood of
 // connections does not by itself delay any expiry.
-func (c *Core) ReportConnectionBacklog() {
-	if c.primary == nil || defect.IsEnabled(defect.IgnoreConnectionBacklog) {
+func (p *Proposer) ReportConnectionBacklog() {
+	if p.term == nil || defect.IsEnabled(defect.IgnoreConnectionBacklog) {
 		return
 	}
-	if l := &c.primary.clock; c.now < l.resumedAt+wire.GracePeriod {
-		l.slowUntil = c.now + MinBacklogDelay
+	if l := &p.term.clock; p.now < l.resumedAt+wire.GracePeriod {
+		l.slowUntil = p.now + MinBacklogDelay
 	}
 }

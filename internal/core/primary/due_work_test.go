@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"testing"
@@ -20,7 +20,10 @@ func TestSlicesBuildNoBacklogOnTheSlowestBackup(t *testing.T) {
 }
 
 // requireNoBacklog proposes and commits an entry each millisecond, while a slice takes ten to apply.
-func requireNoBacklog(t *testing.T, recordProgress func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64)) {
+func requireNoBacklog(
+	t *testing.T,
+	recordProgress func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64),
+) {
 	t.Helper()
 	const sliceDuration = 10 * time.Millisecond
 	var pacer slicePacer

@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestLeaseClockStartsAtTheElectionAndAllowsForDrift(t *testing.T) {
-	l := &newPrimary(2, time.Hour).clock
+	l := &newTermState(2, time.Hour).clock
 	require.Equal(t, 99*time.Millisecond, l.getAdvance(time.Hour+100*time.Millisecond, 0))
 }
 
@@ -48,17 +48,18 @@ func TestStampIsDueOnlyIfTheStateWaitsForIt(t *testing.T) {
 		{state.Position{Index: 2, HasDueWork: true}, sliceInterval - 1, false},
 		{state.Position{Index: 2, HasDueWork: true}, sliceInterval, true},
 	} {
-		c := &Core{primary: newPrimary(2, 0), position: test.position, now: test.elapsed}
-		c.primary.clock.recordStamp(0, 0, 1)
-		require.Equal(t, test.expected, c.isStampDue(), "%+v", test)
+		p := &Proposer{term: newTermState(2, 0), position: &test.position, now: test.elapsed}
+		p.term.clock.recordStamp(0, 0, 1)
+		require.Equal(t, test.expected, p.isStampDue(), "%+v", test)
 	}
 }
 
 func TestOnlyALongOrUnknownOutageExtendsTheLeases(t *testing.T) {
 	const now = time.Hour
-	for servedAt, expected := range map[time.Duration]bool{0: true, now - longOutage - 1: true, now - longOutage: false} {
-		c := &Core{primary: newPrimary(2, now), now: now, servedAt: servedAt}
-		c.detectOutage()
-		require.Equal(t, expected, c.primary.clock.extendLeases, "servedAt %v", servedAt)
+	expectedByServedAt := map[time.Duration]bool{0: true, now - longOutage - 1: true, now - longOutage: false}
+	for servedAt, expected := range expectedByServedAt {
+		p := &Proposer{term: newTermState(2, now), now: now, outageDetector: outageDetector{servedAt: servedAt}}
+		p.detectOutage()
+		require.Equal(t, expected, p.term.clock.extendLeases, "servedAt %v", servedAt)
 	}
 }

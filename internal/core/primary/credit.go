@@ -1,4 +1,4 @@
-package replica
+package primary
 
 import (
 	"time"
@@ -25,27 +25,32 @@ func (g *creditGranter) recordProgress(now time.Duration, commitIndex, majorityI
 		g.lag = max(g.lag, now-g.sampledAt)
 		return
 	}
-	if g.lag = now - g.sampledAt; majorityIndex >= commitIndex {
+	g.lag = now - g.sampledAt
+	if majorityIndex >= commitIndex {
 		g.lag = 0
 	}
 	g.sampleIndex, g.sampledAt = commitIndex, now
 }
 
-// getCreditBytes returns router.View.CreditBytes.
-func (c *Core) getCreditBytes() int {
-	if c.primary == nil {
-		return c.primaryCreditBytes
+// GetCreditBytes returns router.View.CreditBytes.
+func (p *Proposer) GetCreditBytes() int {
+	if p.term == nil {
+		return p.primaryCreditBytes
 	}
-	halvingCount := int(max(c.primary.credit.lag-c.ReportDelay(), 0) / creditHalvingLag)
+	halvingCount := int(max(p.term.credit.lag-p.node.ReportDelay(), 0) / creditHalvingLag)
 	return router.MaxCreditBytes >> halvingCount
 }
 
 // updateCredit disregards a voter that is catching up after a start, whose backlog the gateways have not caused.
-func (c *Core) updateCredit() {
-	c.primary.credit.recordProgress(c.now, c.CommitIndex(), c.GetMajorityValue(func(raftID uint64, isSelf bool) uint64 {
-		if !isSelf && c.IsCatchingUp(raftID) {
-			return c.CommitIndex()
-		}
-		return c.getAppliedIndex(raftID, isSelf)
-	}))
+func (p *Proposer) updateCredit() {
+	p.term.credit.recordProgress(
+		p.now,
+		p.node.CommitIndex(),
+		p.node.GetMajorityValue(func(raftID uint64, isSelf bool) uint64 {
+			if !isSelf && p.node.IsCatchingUp(raftID) {
+				return p.node.CommitIndex()
+			}
+			return p.getAppliedIndex(raftID, isSelf)
+		}),
+	)
 }

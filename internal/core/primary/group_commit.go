@@ -1,0 +1,116 @@
+package primary
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	maxEntryBytes = 1 << 20
+	// maxDeferredBytes keeps the entry of deferred renewals small, and their wait from exhausting a gateway's credit.
+	maxDeferredBytes = 32 << 10
+	// maxWaitingBytes bounds the batches that wait for the commit of the previous entry.
+	maxWaitingBytes = 128 << 10
+	// Credit bounds the queue while entries commit. maxQueuedBytes is for a sole voter with a stalled disk, which
+	// cannot resign.
+	maxQueuedBytes = 64 << 20
+	// entryBatchesField is the field number of logwire.Entry.Batches.
+	entryBatchesField = 4
+)
+
+// EnqueueBatch lets deferrable batches cause at most one entry in each idleStampInterval.
+func (p *Proposer) EnqueueBatch(batch []byte, isDeferrable bool) {
+	term := p.term
+	if term.queuedBytes < maxQueuedBytes {
+		term.batches = append(term.batches, batch)
+		term.queuedBytes += len(batch)
+	}
+	if !isDeferrable || term.queuedBytes > maxDeferredBytes {
+		term.batchesDueAt = 0
+		p.node.RecordActivity()
+	}
+}
+
+// SetLoaded says whether many clients send requests, so that an entry is worth more than its latency.
+func (p *Proposer) SetLoaded(isLoaded bool) { p.isLoaded = isLoaded }
+
+// awaitsCommit reports whether the queued batches wait for the entry in flight. An entry costs every member a sync and
+// two frames, so a loaded cell makes one for each round trip, and its append also announces the commit of the previous
+// one. A long round trip has one entry for each heartbeat interval, and bulk data never waits.
+func (p *Proposer) awaitsCommit() bool {
+	term := p.term
+	return p.isLoaded && term.queuedBytes < maxWaitingBytes &&
+		p.now < term.proposedAt+p.options.Timing.HeartbeatInterval &&
+		p.node.CountUncommitted() > 0
+}
+
+// Propose is the group commit: all queued batches go into one entry. If isWithheld, it only records the progress.
+func (p *Proposer) Propose(isWithheld bool) {
+	term := p.term
+	p.updateCredit()
+	term.pacer.recordProgress(
+		p.now,
+		p.node.CommitIndex(),
+		p.position.Index,
+		p.node.GetMajorityValue(p.getAppliedIndex),
+		p.getSlowestAppliedIndex(),
+	)
+	if isWithheld {
+		return
+	}
+	if p.position.HasDueWork {
+		p.node.RecordActivity() // The heartbeat replies pace the slices.
+	}
+	areBatchesDue := p.now >= term.batchesDueAt && !p.awaitsCommit()
+	for len(term.batches) > 0 && areBatchesDue ||
+		(p.isStampDue() || p.isUpgradeDue()) && p.node.CountUncommitted() == 0 {
+		if !p.proposeEntry() {
+			return
+		}
+	}
+}
+
+func (p *Proposer) proposeEntry() bool {
+	term := p.term
+	p.detectOutage()
+	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
+	upgradeFormat := p.getUpgradeFormat()
+	term.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{
+		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
+		ExtendLeases: term.clock.extendLeases, OutageMs: uint32(term.clock.outage.Milliseconds()),
+		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
+		DropsHistories: p.takeHistoryDrop(),
+	})
+	batchCount, batchBytes := 0, 0
+	for ; batchCount < len(term.batches) && batchBytes < maxEntryBytes; batchCount++ {
+		batch := term.batches[batchCount]
+		term.buffer = protowire.AppendBytes(
+			protowire.AppendTag(term.buffer, entryBatchesField, protowire.BytesType),
+			batch,
+		)
+		batchBytes += len(batch)
+	}
+	if !p.node.Propose(term.buffer) {
+		return false
+	}
+	term.upgrade.proposedFormat = max(term.upgrade.proposedFormat, upgradeFormat)
+	term.proposedAt = p.now
+	term.batches = slices.Delete(term.batches, 0, batchCount)
+	term.queuedBytes -= batchBytes
+	if batchCount > 0 && len(term.batches) == 0 {
+		term.batchesDueAt = p.now + idleStampInterval
+	}
+	if p.isSliceAllowed() {
+		term.pacer.recordSlice(p.now, p.node.CommitIndex()+p.node.CountUncommitted())
+	}
+	if term.clock.extendLeases {
+		p.extension = proposedExtension{term: term.number, index: p.node.GetProposedIndex(), servedAt: p.now}
+	}
+	term.clock.recordStamp(p.now, advance, p.position.Index)
+	return true
+}

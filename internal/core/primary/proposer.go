@@ -1,0 +1,151 @@
+// Package primary decides what the primary adds to the log: the group commit of commands, the lease clock and its
+// extensions, the pace of expirations, the disk pressure and the format upgrade. It also sets the gateways' credit.
+// It proposes through a consensus.Node and reads the position of the state. It sends no message and performs no I/O.
+package primary
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+// Proposer belongs to one start of a voter. On a backup it records what the voter needs once it is elected: when the
+// cell last served, and the latest announcements of the primary.
+type Proposer struct {
+	node    *consensus.Node
+	options consensus.Options
+	log     raftlog.MemoryView
+	// position is that of the applied state. The caller keeps it current.
+	position *state.Position
+	now      time.Duration
+	isLoaded bool
+
+	diskPressure diskPressure
+	outageDetector
+	// The next three fields are from the latest heartbeat.
+	primaryStateFormat uint32
+	primaryCreditBytes int
+	primaryLeaseClock  time.Duration
+	// term is nil unless this voter is the primary.
+	term *termState
+}
+
+// termState is the state of this voter as the primary of one term.
+type termState struct {
+	number uint64
+	// batches are encoded command batches that wait for the next entry, until batchesDueAt at the latest.
+	batches      [][]byte
+	batchesDueAt time.Duration
+	queuedBytes  int
+	buffer       []byte
+	proposedAt   time.Duration
+
+	clock   leaseClock
+	pacer   slicePacer
+	credit  creditGranter
+	upgrade formatUpgrade
+}
+
+func newTermState(number uint64, now time.Duration) *termState {
+	extendLeases := defect.IsEnabled(defect.RestartLeasesAtElection)
+	return &termState{
+		number:  number,
+		pacer:   slicePacer{appliedIndexByID: map[uint64]uint64{}},
+		credit:  creditGranter{sampledAt: now},
+		upgrade: formatUpgrade{supportedByName: map[string]formatReport{}},
+		clock:   leaseClock{stampedAt: now, resumedAt: now, extendLeases: extendLeases},
+	}
+}
+
+// New returns the Proposer of a voter that starts at now.
+func New(
+	node *consensus.Node,
+	options consensus.Options,
+	log raftlog.MemoryView,
+	position *state.Position,
+	now time.Duration,
+) *Proposer {
+	return &Proposer{
+		node: node, options: options, log: log, position: position, now: now,
+		outageDetector: outageDetector{startedAt: now}, primaryCreditBytes: router.MaxCreditBytes,
+	}
+}
+
+// Advance sets the time.
+func (p *Proposer) Advance(now time.Duration) { p.now = now }
+
+// BeginTerm reports that the voter has become the primary.
+func (p *Proposer) BeginTerm() {
+	p.term = newTermState(p.node.Term(), p.now)
+	p.diskPressure.startTerm(p.now)
+	p.discardReplacedExtension()
+	p.detectOutage()
+}
+
+// EndTerm reports that the voter is no longer the primary of the term of BeginTerm. The queued batches are dropped.
+func (p *Proposer) EndTerm() {
+	p.diskPressure.inherited = p.getCellDiskPressure()
+	p.term = nil
+}
+
+// RecordHeartbeat takes a heartbeat of the current primary.
+func (p *Proposer) RecordHeartbeat(heartbeat *peerwire.Heartbeat) {
+	p.diskPressure.inherited = heartbeat.DiskPressure
+	p.primaryCreditBytes, p.primaryStateFormat = int(heartbeat.CreditBytes), heartbeat.StateFormat
+	p.recordPrimaryContact(heartbeat.MatchIndex)
+	p.recordPrimaryLeaseClock(time.Duration(heartbeat.LeaseClockNs))
+}
+
+// RecordHeartbeatReply takes a reply that the primary has accepted from the member called name.
+func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerwire.HeartbeatReply) {
+	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
+	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
+	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
+}
+
+// CompleteMessage adds this package's fields to an outgoing heartbeat, heartbeat reply or status.
+func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
+	switch heartbeat, reply := message.Heartbeat, message.HeartbeatReply; {
+	case heartbeat != nil:
+		heartbeat.DiskPressure, heartbeat.CreditBytes = p.getCellDiskPressure(), uint32(p.GetCreditBytes())
+		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
+	case reply != nil:
+		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
+		reply.SupportedStateFormat = state.FormatVersion
+	case message.Status != nil:
+		p.completeStatus(message.Status)
+	}
+}
+
+// GetLeaseClock returns a recent lower bound of the primary's lease clock.
+func (p *Proposer) GetLeaseClock() time.Duration {
+	return max(p.position.LeaseClock, p.primaryLeaseClock)
+}
+
+// GetStateFormat returns a lower bound of the format of the primary's state.
+func (p *Proposer) GetStateFormat() uint32 { return max(p.position.Format, p.primaryStateFormat) }
+
+// HasBackupBeyondCommit reports whether a backup has applied an entry above the primary's commit index.
+func (p *Proposer) HasBackupBeyondCommit() bool {
+	for _, appliedIndex := range p.term.pacer.appliedIndexByID {
+		if appliedIndex > p.node.CommitIndex() {
+			return true
+		}
+	}
+	return false
+}
+
+// VisitTimers passes the times at which Propose is due without further input.
+func (p *Proposer) VisitTimers(visit func(dueAt time.Duration)) {
+	if p.term != nil && p.position.HasDueWork {
+		visit(p.term.pacer.getNextSliceTime())
+	}
+	if p.term != nil && p.position.NeedsClock {
+		visit(p.term.clock.stampedAt + idleStampInterval)
+	}
+}
