@@ -23,7 +23,7 @@ func (c *Credentials) GatewayConfig() *tls.Config {
 }
 
 // HTTPConfig returns the server configuration of the HTTP API. It admits a client without a
-// certificate, such as a health probe, for which GetCaller returns an empty principal.
+// certificate, such as a health probe, for which IdentifyClient returns an empty principal.
 func (c *Credentials) HTTPConfig() *tls.Config {
 	config := c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
 	// HTTP/1.1 is preferred because curl offers both, and HTTP/2 would change the case of the headers that it prints.

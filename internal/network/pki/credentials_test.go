@@ -57,8 +57,9 @@ func TestRoles(t *testing.T) {
 		credentials := authority.Load("alice", role)
 		state, err := runHandshake(t, credentials.ClientConfig(), replica.GatewayConfig())
 		require.NoError(t, err)
-		require.Equal(t, "alice", pki.GetCaller(state).Principal)
-		require.Equal(t, role != pki.RoleClient, pki.GetCaller(state).Operator)
+		principal, isOperator := pki.IdentifyClient(state)
+		require.Equal(t, "alice", principal)
+		require.Equal(t, role != pki.RoleClient, isOperator)
 
 		_, err = runHandshake(t, replica.ClientConfig(), credentials.GatewayConfig())
 		require.Equal(t, role != pki.RoleReplica, pki.IsCredentialError(err), "serving as %s: %v", role, err)
@@ -72,7 +73,7 @@ func TestRoles(t *testing.T) {
 	require.True(t, pki.IsCredentialError(err), "%v", err)
 	state, err := runHandshake(t, anonymous, replica.HTTPConfig())
 	require.NoError(t, err)
-	require.Empty(t, pki.GetCaller(state).Principal)
+	require.Empty(t, getPrincipal(state))
 	require.False(t, pki.IsCredentialError(&net.OpError{Op: "read", Err: errors.New("connection reset")}))
 }
 
@@ -87,7 +88,7 @@ func TestSessionsDoNotOutliveTheirAuthorityOrCertificate(t *testing.T) {
 				state, err := runHandshake(t, client, server)
 				require.NoError(t, err)
 				require.Equal(t, expectsResumption, state.DidResume)
-				require.Equal(t, "alice", pki.GetCaller(state).Principal)
+				require.Equal(t, "alice", getPrincipal(state))
 			}
 			switch change {
 			case "server removes the CA":
@@ -115,7 +116,7 @@ func TestMismatchedPairIsLoggedOnceAndIgnored(t *testing.T) {
 			time.Sleep(pki.ReloadInterval)
 			state, err := runHandshake(t, client, server)
 			require.NoError(t, err)
-			require.Equal(t, expected, pki.GetCaller(state).Principal)
+			require.Equal(t, expected, getPrincipal(state))
 		}
 		require.NoError(t, os.Rename(next.Certificate, files.Certificate))
 		requirePrincipal("alice")
@@ -155,4 +156,9 @@ func BenchmarkHandshake(b *testing.B) {
 			}
 		})
 	}
+}
+
+func getPrincipal(state tls.ConnectionState) string {
+	principal, _ := pki.IdentifyClient(state)
+	return principal
 }

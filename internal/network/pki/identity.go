@@ -12,7 +12,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -38,14 +37,14 @@ func GetRole(certificate *x509.Certificate) Role {
 	return RoleClient
 }
 
-// GetCaller returns the client of a completed server handshake. It never returns nil, which would
-// permit everything: without a verified certificate the principal is empty.
-func GetCaller(state tls.ConnectionState) *logwire.Caller {
+// IdentifyClient returns the client of a completed server handshake, and whether it has every permission. Without a
+// verified certificate the principal is empty.
+func IdentifyClient(state tls.ConnectionState) (principal string, isOperator bool) {
 	if len(state.VerifiedChains) == 0 {
-		return &logwire.Caller{}
+		return "", false
 	}
 	leaf := state.VerifiedChains[0][0]
-	return &logwire.Caller{Principal: leaf.Subject.CommonName, Operator: GetRole(leaf) != RoleClient}
+	return leaf.Subject.CommonName, GetRole(leaf) != RoleClient
 }
 
 func validateName(name string) error {

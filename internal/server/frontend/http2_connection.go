@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/http2server"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
 // http2Connection is what a connection of a socket loop has if its protocol is HTTP/2. It belongs to that loop.
@@ -21,7 +22,7 @@ type http2Connection struct {
 func (c *httpConnection) startHTTP2(tlsState *tls.ConnectionState) {
 	c.http2 = &http2Connection{httpConnection: c, remoteAddress: c.accepted.RemoteAddr().String(), tlsState: tlsState}
 	if tlsState != nil {
-		c.client.Caller = pki.GetCaller(*tlsState) // The record of an eviction names it.
+		c.client.Caller = logwire.NewCaller(pki.IdentifyClient(*tlsState)) // The record of an eviction names it.
 	}
 	c.socket.Owner = c.connection
 	c.loop.poller.Add(c.socket)

@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -60,7 +61,7 @@ func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pk
 	err := secured.Handshake()
 	if err == nil {
 		state := secured.ConnectionState()
-		c.client.Caller = pki.GetCaller(state)
+		c.client.Caller = logwire.NewCaller(pki.IdentifyClient(state))
 		s.verifications.Store(c, verification{credentials, state.VerifiedChains, func() {
 			c.loop.outputs.Put(output{run: func() { c.evict("its certificate expired or its CA was removed") }})
 		}})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 )
@@ -31,7 +32,7 @@ func TestBadCredentialsAreNotRetryable(t *testing.T) {
 	_, _, err = dialGateway(t, startGateway(t, Config{}, nil).address, outdated.ClientConfig())
 	require.True(t, pki.IsCredentialError(err), "%v", err)
 
-	requireCode(t, wire.Code_UNAUTHENTICATED, g.service.Execute(t.Context(), newGet("/file"), pki.GetCaller(tls.ConnectionState{})))
+	requireCode(t, wire.Code_UNAUTHENTICATED, g.service.Execute(t.Context(), newGet("/file"), logwire.NewCaller(pki.IdentifyClient(tls.ConnectionState{}))))
 }
 
 func TestAdministrationRequiresPermission(t *testing.T) {

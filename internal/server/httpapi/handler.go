@@ -145,7 +145,7 @@ func (c *call) recordDenial(failure *wire.Error) {
 	client := audit.Client{Forwarding: audit.ParseForwarding(c.request.Header)}
 	client.RemoteHost, _, _ = net.SplitHostPort(c.request.RemoteAddr)
 	if c.request.TLS != nil {
-		client.Principal = pki.GetCaller(*c.request.TLS).GetPrincipal()
+		client.Principal, _ = pki.IdentifyClient(*c.request.TLS)
 	}
 	c.handler.Audit.RecordDenial(client, fmt.Sprintf("%.20s %.200s", c.request.Method, c.request.URL.Path), failure.GetMessage())
 }

@@ -67,7 +67,7 @@ func authenticate(request *http.Request) (*logwire.Caller, *wire.Error) {
 	if request.TLS == nil {
 		return nil, checkLocalUser(request)
 	}
-	if caller := pki.GetCaller(*request.TLS); caller.GetPrincipal() != "" {
+	if caller := logwire.NewCaller(pki.IdentifyClient(*request.TLS)); caller.GetPrincipal() != "" {
 		return caller, nil
 	}
 	return nil, wire.NewError(wire.Code_UNAUTHENTICATED, "a client certificate is required; 'lockcell cert' issues one")
