@@ -19,7 +19,7 @@ import (
 )
 
 // ProtocolVersion changes with every incompatible change of the methods below.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // The methods of an agent. A run starts with OpenRun and ends with its connection.
 const (
@@ -45,6 +45,8 @@ const (
 	// StopWorkerProcess completes the history of the worker process with the given index.
 	StopWorkerProcess control.Method[int, control.Empty] = "Agent.StopWorkerProcess"
 
+	// StopSampling returns what the machine and its processes have used since OpenRun.
+	StopSampling control.Method[control.Empty, history.Machine] = "Agent.StopSampling"
 	// FinishRun ends every process and returns the relative paths of the result files.
 	FinishRun control.Method[control.Empty, []string] = "Agent.FinishRun"
 	// ReadResult returns one S2-compressed block, which is shorter than ResultBlockBytes only at the end.

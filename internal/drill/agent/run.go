@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/rookline/lockcell/internal/drill/sampler"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
@@ -37,6 +38,7 @@ type run struct {
 	directory       string
 	resultDirectory string
 	ports           localcell.PortReservations
+	sampler         *sampler.Sampler
 	// workers maps the index of a worker process to its *child.
 	workers sync.Map
 
@@ -61,11 +63,13 @@ func newRun(config Config, request OpenRequest) (*run, error) {
 	if err := os.WriteFile(filepath.Join(directory, MarkerFileName), nil, 0o600); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &run{
+	created := &run{
 		config: config, request: request, system: selected, directory: directory,
 		resultDirectory: cmp.Or(config.ResultDirectory, directory),
 		ports:           localcell.PortReservations{FirstPort: config.FirstPort, LastPort: config.LastPort},
-	}, nil
+	}
+	created.sampler = sampler.Start(directory, created.listRunningProcesses)
+	return created, nil
 }
 
 func (r *run) listReplicas() []*replica {
@@ -135,5 +139,6 @@ func (r *run) readResult(request ReadResultRequest) ([]byte, error) {
 }
 
 func (r *run) close() error {
+	r.sampler.Stop()
 	return errors.Join(r.stopProcesses(), r.ports.Close(), os.RemoveAll(r.directory))
 }

@@ -94,6 +94,9 @@ const (
 	// KindShardsBroken says that the shards below Value of the group Path fail on every worker from Completed on.
 	KindShardsBroken
 
+	// KindMemberSelected says that Worker sends its new requests to Replica from Completed on.
+	KindMemberSelected
+
 	kindLimit
 )
 
@@ -102,7 +105,7 @@ var kindNames = [kindLimit]string{
 	"check_sequencer", "get_lock", "create_session", "renew_session", "close_session", "lock_valid",
 	"session_jeopardy", "session_expired", "watch_start", "watch_event", "watch_end", "worker_crash",
 	"worker_pause", "reconnect", "audit", "publication", "mirror_update", "group_join", "shard_count",
-	"shard_owned", "shards_broken",
+	"shard_owned", "shards_broken", "member_selected",
 }
 
 func (k Kind) String() string {

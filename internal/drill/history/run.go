@@ -54,6 +54,7 @@ type Run struct {
 	PinnedTasks  []PinnedTask      `json:"pinned_tasks,omitempty"`
 	Timers       []Timer           `json:"timers,omitempty"`
 	Samples      []ResourceSample  `json:"samples,omitempty"`
+	Machines     []Machine         `json:"machines,omitempty"` // in no order; a name equals File.Machine
 	FinalStates  []ReplicaState    `json:"final_states,omitempty"`
 	Expectations []Expectation     `json:"expectations,omitempty"`
 }

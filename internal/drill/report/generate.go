@@ -47,6 +47,7 @@ func analyzeRun(ctx context.Context, directory string, run *history.Run, options
 	if err != nil {
 		return nil, err
 	}
+	sortMachines(run)
 	r := newReport(run, result)
 	elections := analyzeElections(run, result)
 	if err := r.measureOperations(ctx, directory, run, result, elections); err != nil {
@@ -55,6 +56,7 @@ func analyzeRun(ctx context.Context, directory string, run *history.Run, options
 	r.setShardSummaries(run, result)
 	r.setElections(run, elections)
 	r.Check = CheckSummary{version.String(), len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
+	r.RunPhases = append(r.RunPhases, newCheckPhase(r))
 	if len(r.Inconclusive) == 0 {
 		r.Inconclusive = append(r.Inconclusive, r.listMissingEvidence()...)
 	}

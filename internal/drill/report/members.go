@@ -23,9 +23,11 @@ type MemberUsage struct {
 	SentPacketsPerSecond     float64 `json:"sent_packets_per_second"`
 	PeakResidentBytes        float64 `json:"peak_resident_bytes"`
 	PeakDescriptors          uint64  `json:"peak_descriptors"`
+	// LatencyMs is that of the operations whose client had selected this member.
+	LatencyMs Quantiles `json:"latency_ms"`
 }
 
-func summarizeMembers(run *history.Run, spans spanList) []MemberUsage {
+func summarizeMembers(run *history.Run, spans spanList, latencyByMember histogramTable) []MemberUsage {
 	samplesByName := map[string][]history.ResourceSample{}
 	for _, sample := range sortSamples(run) {
 		samplesByName[sample.Replica] = append(samplesByName[sample.Replica], sample)
@@ -33,13 +35,17 @@ func summarizeMembers(run *history.Run, spans spanList) []MemberUsage {
 	members, duration := []MemberUsage{}, spans.sumDurations()
 	for _, name := range slices.Concat(run.Replicas, run.Gateways) {
 		samples := samplesByName[name]
-		if len(samples) == 0 {
+		latency, hasClients := latencyByMember[name]
+		if len(samples) == 0 && !hasClients {
 			continue
 		}
 		usage := MemberUsage{
 			Name: name, IsGatewayOnly: slices.Contains(run.Gateways, name),
 			PrimaryPercent: math.Round(computeRate(100*measurePrimaryTime(run, name, spans).Seconds(), duration)),
 			CPUCores:       computeRate(measureCPUSeconds(run, samples, spans), duration),
+		}
+		if hasClients {
+			usage.LatencyMs = latency.computeQuantiles()
 		}
 		usage.setPacketRates(samples, spans)
 		for _, sample := range samples {
@@ -106,11 +112,13 @@ func formatMeasurement(value float64) string {
 
 func (r *Report) writeMemberTable(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "member\tprimary\tCPU cores\tpackets in/s\tpackets out/s\tpeak MB\tpeak descriptors")
+	fmt.Fprintln(table,
+		"member\tprimary\tCPU cores\tpackets in/s\tpackets out/s\tpeak MB\tpeak descriptors\tclients' p50\tp99")
 	for _, member := range r.Members {
-		fmt.Fprintf(table, "%s\t%.0f%%\t%.2f\t%s\t%s\t%s\t%s\n", member.Name, member.PrimaryPercent, member.CPUCores,
+		fmt.Fprintf(table, "%s\t%.0f%%\t%.2f\t%s\t%s\t%s\t%s\t%s\t%s\n", member.Name, member.PrimaryPercent, member.CPUCores,
 			formatMeasurement(member.ReceivedPacketsPerSecond), formatMeasurement(member.SentPacketsPerSecond),
-			formatMeasurement(member.PeakResidentBytes/1e6), formatMeasurement(float64(member.PeakDescriptors)))
+			formatMeasurement(member.PeakResidentBytes/1e6), formatMeasurement(float64(member.PeakDescriptors)),
+			formatMeasurement(member.LatencyMs.P50), formatMeasurement(member.LatencyMs.P99))
 	}
 	fmt.Fprintln(table)
 	_ = table.Flush() // like the other writes of the summary, it has nowhere to report a failure

@@ -20,6 +20,7 @@ type meter struct {
 	elections   electionList
 	zombieSpans map[string]spanList
 	timeline    *timeline
+	machines    map[string]*machineMeter
 
 	// phases holds the whole run, and then the timers in order of their names.
 	phases []*phaseMeter
@@ -27,6 +28,7 @@ type meter struct {
 	load         span
 	counts       EventCounts
 	workerFaults []history.WorkerFault
+	selections   memberSelections
 	mirrors      mirrorMeter
 	recoveries   recoveryMeter
 	// drainEnds has, for each election, the last completion of an operation that waited for it.
@@ -38,10 +40,11 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 	spansByTimer := groupTimers(run)
 	timerNames := slices.Sorted(maps.Keys(spansByTimer))
 	shared := meter{run: run, health: health, elections: elections, zombieSpans: elections.findZombieSpans(run), timeline: newTimeline(run)}
+	shared.machines = newMachineMeters(run)
 	// The checker has reported the files that cannot be read.
 	meters, _ := history.Scan(ctx, directory, run, func() *meter {
 		m := shared
-		m.recoveries = newRecoveryMeter(outages)
+		m.recoveries, m.selections = newRecoveryMeter(outages), memberSelections{}
 		m.load, m.drainEnds = span{start: math.MaxInt64}, make([]time.Duration, len(elections))
 		m.phases = []*phaseMeter{newPhaseMeter(spanList{{math.MinInt64, math.MaxInt64}})}
 		for _, name := range timerNames {
@@ -60,6 +63,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 			r.WorkerCrashes += int64(fault.WorkerCount)
 		}
 	}
+	r.TimeAnalysis = analyzeTime(run, total, r.GeneratorLagMs)
 	r.RecoveryMs = total.recoveries.summarize()
 	r.Mirror = total.mirrors.summarize(health)
 	r.outages = outages
@@ -80,6 +84,7 @@ func (m *meter) Visit(fileIndex, _ int, record *history.Record) {
 	m.countEvents(record)
 	m.collectWorkerFault(record)
 	m.mirrors.add(record)
+	m.selections.add(record)
 	if record.Class == history.ClassNone {
 		return
 	}
@@ -92,6 +97,7 @@ func (m *meter) Visit(fileIndex, _ int, record *history.Record) {
 	if !operation.isHealthy {
 		return
 	}
+	m.machines[m.run.Files[fileIndex].Machine].add(&operation)
 	m.recoveries.add(record.Worker, &operation)
 	m.load = span{min(m.load.start, operation.intended), max(m.load.end, operation.intended)}
 	if operation.outcome == history.OutcomeCompleted {
@@ -108,6 +114,7 @@ func (m *meter) measureRecord(record *history.Record) measurement {
 		class: record.Class, outcome: record.Outcome, intended: intended, completed: completed,
 		latency: min(completed-intended, maxFiniteLatency), lag: cmp.Or(record.Sent, completed) - intended,
 		isHealthy: m.health.IsHealthy(record.Worker, intended, completed),
+		member:    m.selections.findMember(record.Worker, cmp.Or(record.Sent, completed)),
 	}
 	if record.Outcome != history.OutcomeCompleted {
 		operation.latency = infiniteLatency

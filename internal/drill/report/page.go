@@ -14,7 +14,7 @@ import (
 // maxElectionRows bounds the table of elections, which then shows the slowest.
 const maxElectionRows = 40
 
-//go:embed page.html page.css
+//go:embed *.html page.css
 var pageFiles embed.FS
 
 // page is the data of page.html. The page has no scripts and loads nothing.

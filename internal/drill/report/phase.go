@@ -51,6 +51,7 @@ type measurement struct {
 	outcome             history.Outcome
 	isHealthy           bool
 	isBystander         bool
+	member              string // empty if unknown
 	intended, completed time.Duration
 	latency, lag        time.Duration
 }
@@ -64,10 +65,11 @@ type phaseMeter struct {
 	latencyByClass                 [history.ClassLimit]histogram
 	lag                            histogram
 	bystanderLatency, bystanderLag histogram
+	latencyByMember                histogramTable
 }
 
 func newPhaseMeter(spans spanList) *phaseMeter {
-	p := &phaseMeter{spans: spans, lag: newHistogram(reportSignificantDigits)}
+	p := &phaseMeter{spans: spans, lag: newHistogram(reportSignificantDigits), latencyByMember: histogramTable{}}
 	p.bystanderLatency, p.bystanderLag = newHistogram(reportSignificantDigits), newHistogram(reportSignificantDigits)
 	for _, class := range timedClasses {
 		p.latencyByClass[class] = newHistogram(reportSignificantDigits)
@@ -94,6 +96,9 @@ func (p *phaseMeter) add(m *measurement) {
 	}
 	p.latencyByClass[m.class].add(m.latency)
 	p.lag.add(m.lag)
+	if m.member != "" {
+		p.latencyByMember.getHistogram(m.member).add(m.latency)
+	}
 	if m.isBystander {
 		p.bystanderLatency.add(m.latency)
 		p.bystanderLag.add(m.lag)
@@ -108,6 +113,9 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	p.lag.Merge(other.lag.Histogram)
 	p.bystanderLatency.Merge(other.bystanderLatency.Histogram)
 	p.bystanderLag.Merge(other.bystanderLag.Histogram)
+	for member, latency := range other.latencyByMember {
+		p.latencyByMember.getHistogram(member).Merge(latency.Histogram)
+	}
 	for _, class := range timedClasses {
 		p.completedByClass[class] += other.completedByClass[class]
 		p.latencyByClass[class].Merge(other.latencyByClass[class].Histogram)
@@ -134,6 +142,6 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	phase.LatencyMs = latency.computeQuantiles()
 	phase.ThroughputPerSecond = computeRate(float64(completedCount), duration)
 	phase.CellCPUCores = computeRate(measureCPUSeconds(run, sortSamples(run), p.spans), duration)
-	phase.Members = summarizeMembers(run, p.spans)
+	phase.Members = summarizeMembers(run, p.spans, p.latencyByMember)
 	return phase
 }

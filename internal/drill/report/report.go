@@ -75,6 +75,7 @@ type Report struct {
 	Faults             []Fault                `json:"faults"`
 	ElectionDetails    []Election             `json:"election_details"`
 	Timeline           []TimelinePoint        `json:"timeline"`
+	TimeAnalysis
 
 	outages []outage
 }

@@ -16,8 +16,8 @@ const (
 	maxFiniteLatency = time.Hour
 	infiniteLatency  = 2 * maxFiniteLatency
 
-	reportSignificantDigits   = 3
-	timelineSignificantDigits = 2
+	reportSignificantDigits = 3
+	coarseSignificantDigits = 2
 )
 
 // histogram holds latencies with a resolution of one microsecond.
@@ -29,6 +29,16 @@ func newHistogram(significantDigits int) histogram {
 
 func (h histogram) add(latency time.Duration) {
 	_ = h.RecordValue(min(max(latency, 0), infiniteLatency).Microseconds()) // fails only outside that range
+}
+
+// histogramTable holds a coarse histogram for each name.
+type histogramTable map[string]histogram
+
+func (t histogramTable) getHistogram(name string) histogram {
+	if _, exists := t[name]; !exists {
+		t[name] = newHistogram(coarseSignificantDigits)
+	}
+	return t[name]
 }
 
 func (h histogram) computeQuantiles() Quantiles {

@@ -31,10 +31,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.LatencyMs.Count > 0 {
 		r.writeLatencyTable(output)
 	}
-	if r.CellCPUCores > 0 {
+	if len(r.Members) > 0 {
 		r.writeMemberTable(output)
 	}
 	r.writeFigures(output)
+	r.writeLimits(output)
 	r.writeFailures(output)
 	fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(string(r.Verdict)), r.ExplainVerdict())
 }
@@ -67,11 +68,15 @@ func (r *Report) writeLatencyTable(output io.Writer) {
 	_ = table.Flush() // like the other writes of the summary, it has nowhere to report a failure
 }
 
+func writeFigure(output io.Writer, isRelevant bool, label, format string, arguments ...any) {
+	if isRelevant {
+		fmt.Fprintf(output, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
+	}
+}
+
 func (r *Report) writeFigures(output io.Writer) {
 	writeLine := func(isRelevant bool, label, format string, arguments ...any) {
-		if isRelevant {
-			fmt.Fprintf(output, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
-		}
+		writeFigure(output, isRelevant, label, format, arguments...)
 	}
 	writeLine(true, "operations", "%d completed, %d failed, %d unfinished, %d excluded during faults of their workers; generator lag p99 %s ms",
 		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, r.Operations.Excluded, formatNumber(r.GeneratorLagMs.P99))

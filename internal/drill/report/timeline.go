@@ -45,7 +45,7 @@ func newTimeline(run *history.Run) *timeline {
 	width := (duration / maxTimelinePoints).Truncate(timelineUnit) + timelineUnit
 	t := &timeline{start: run.Start, width: width, buckets: make([]timelineBucket, duration/width+1)}
 	for index := range t.buckets {
-		t.buckets[index].latency = newHistogram(timelineSignificantDigits)
+		t.buckets[index].latency = newHistogram(coarseSignificantDigits)
 	}
 	return t
 }

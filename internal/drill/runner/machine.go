@@ -38,7 +38,8 @@ type machine struct {
 	isLocal bool
 	client  *rpc.Client
 	agent.OpenReply
-	clock clockEstimator
+	clock  clockEstimator
+	phases phaseLog
 	// stopHeartbeats and waitForCleanup are set once there is something to stop or wait for.
 	stopHeartbeats func()
 	waitForCleanup func() error

@@ -32,6 +32,7 @@ func (r *Runner) collectResults(ctx context.Context) error {
 	}
 	stopCtx, cancel := context.WithTimeout(ctx, workerExitTimeout)
 	defer cancel()
+	usageErr := r.collectUsage(ctx)
 	stopErr := r.workers.stopProcesses(stopCtx)
 	if r.config.Inventory != nil {
 		r.recorder.printEvent("collecting the results of %d agents", len(r.machines))
@@ -45,7 +46,7 @@ func (r *Runner) collectResults(ctx context.Context) error {
 		return m.fetchResults(ctx, r.config.OutputDirectory)
 	})
 	r.recorder.update(func(run *history.Run) { run.Files = r.workers.describeFiles() })
-	return errors.Join(stopErr, fetchErr)
+	return errors.Join(usageErr, stopErr, fetchErr)
 }
 
 func (m *machine) fetchResults(ctx context.Context, outputDirectory string) error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/system"
@@ -201,7 +202,9 @@ func executeOnEach(ctx context.Context, processes []*workerProcess, buildOperati
 }
 
 func (p *workerProcess) executeOperation(ctx context.Context, operation workload.Operation) (workload.Result, error) {
+	start := clock.Now()
 	result, err := callAgent(ctx, p.machine, agent.Execute, agent.ExecuteRequest{Index: p.index, Operation: operation})
+	p.machine.phases.recordOperation(&operation, start, err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if result.Time > p.latest.Time {

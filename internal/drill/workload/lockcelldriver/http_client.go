@@ -56,6 +56,8 @@ type httpClient struct {
 	// Renewals have their own backoff, so that they never wait for another call.
 	callBackoff, renewalBackoff sharedBackoff
 	replicas                    *replicaOrder
+	// recordedReplica is that of the latest KindMemberSelected record.
+	recordedReplica atomic.Pointer[workload.Replica]
 
 	// lifetime ends the renewals and watches, which background holds.
 	lifetime    context.Context
@@ -190,6 +192,10 @@ func (c *httpClient) sendAttempts(ctx context.Context, call httpCall) (*wire.Res
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
 	for attempt := 0; clock.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
 		replica := c.replicas.getCurrent()
+		previous := c.recordedReplica.Swap(replica)
+		if previous != replica {
+			c.recordEvent(history.Record{Kind: history.KindMemberSelected, Replica: replica.Name})
+		}
 		if !hasOneEffect {
 			// Each attempt of a read or a renewal takes effect by itself.
 			base.Sent = clock.Now()

@@ -195,6 +195,9 @@ func (o *observer) ObserveConnection(event client.ConnectionEvent) {
 	if event.Kind == client.ConnectionOpened && event.IsReconnect {
 		o.recordEvent(history.Record{Kind: history.KindReconnect, Completed: event.At})
 	}
+	if event.Kind == client.ConnectionActivated {
+		o.recordEvent(history.Record{Kind: history.KindMemberSelected, Replica: event.Replica, Completed: event.At})
+	}
 }
 
 func (o *observer) ObserveSession(event client.SessionEvent) {
