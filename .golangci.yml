@@ -39,7 +39,7 @@ linters:
       rules:
         core-has-no-io:
           # The exception maps anonymous memory.
-          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/table_memory_linux.go", "!$test"]
+          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/slab/table_memory_linux.go", "!$test"]
           deny:
             - {pkg: os, desc: the driver performs all I/O}
             - {pkg: net, desc: the driver performs all I/O}
@@ -55,7 +55,7 @@ linters:
             - {pkg: github.com/rookline/lockcell/internal/storage/filestore, desc: the driver performs all I/O}
             - {pkg: github.com/rookline/lockcell/internal/storage/pebblestore, desc: the driver performs all I/O}
         core-has-one-goroutine:
-          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/*", "!**/core/replica/recorded_log.go", "!$test"]
+          files: ["**/internal/core/**", "**/internal/clientcore/**", "!**/core/state/**", "!**/core/replica/recorded_log.go", "!$test"]
           deny:
             - {pkg: sync, desc: one loop owns the node}
             - {pkg: context, desc: one loop owns the node}

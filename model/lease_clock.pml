@@ -1,5 +1,5 @@
 /*
- * One session on the lease clock: internal/core/primary/lease_clock.go, internal/core/state/leases.go and the
+ * One session on the lease clock: internal/core/primary/lease_clock.go, internal/core/state/sessions/leases.go and the
  * client's own deadline. Failovers, pauses and lease extensions occur at any time and without bound.
  *
  * Properties:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -12,10 +13,11 @@ import (
 
 func TestColdStartRaisesCountersAndKeepsLocksAndWatchHistory(t *testing.T) {
 	const initialFloor = 1000
-	for floor, expected := range map[uint64]uint64{5000: 5001, 10: initialFloor + coldStartCounterGap + 2} {
+	for floor, expected := range map[uint64]uint64{5000: 5001, 10: initialFloor + txn.ColdStartCounterGap + 2} {
 		h := newHarness(t, initialFloor)
 		holderID := h.openSession("holder")
-		sequencer := h.requireSuccess(newRequest(&wire.Acquire{Path: "/held", SessionId: holderID})).GetAcquire().Sequencer
+		sequencer := h.requireSuccess(
+			newRequest(&wire.Acquire{Path: "/held", SessionId: holderID})).GetAcquire().Sequencer
 
 		h.applyLogEntry(&logwire.Entry{ColdStartFloor: floor})
 		h.reopen()
@@ -32,7 +34,7 @@ func TestColdStartAfterAnUpgradeFollowsTheClock(t *testing.T) {
 	const floor, upgradeTime = 1 << 60, 1000
 	var previousID uint64
 	for _, coldStartTime := range []uint64{2000, 3000} {
-		h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+		h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
 		h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
 		h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
 		h.reopen()
@@ -48,8 +50,9 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 	for _, floor := range []uint64{2 * upgradeTime, 1_900_000_000_000_000_000} {
 		var previousID uint64
 		for index, isUpgraded := range []bool{false, true, false} {
-			h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-			h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+			h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
+			h.applyLogEntry(
+				&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
 			if isUpgraded {
 				h.applyLogEntry(&logwire.Entry{ColdStartFloor: 1})
 				h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
@@ -67,7 +70,7 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 // The upgrade cannot tell a clock that is behind from a floor that is ahead.
 func TestUpgradeWithASlowClockKeepsTheCountersIncreasingAndBelow2To53(t *testing.T) {
 	const floor = 1_800_000_000_000_000
-	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+	h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
 	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
 	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: 1000})
 	require.EqualValues(t, floor+1, h.openSession("before"))

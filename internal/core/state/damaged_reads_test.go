@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -33,7 +35,8 @@ func TestResumedWatchOmitsNoEventOfADamagedHistory(t *testing.T) {
 // isCorrectOrUnavailable reads from the state of h, whose store was replaced by damaged while it ran.
 func isCorrectOrUnavailable(h *harness, damaged kv.Store, request *wire.Request) bool {
 	response := openThenDamage(h, damaged).Read(request, nil)
-	return response.Error.GetCode() == wire.Code_UNAVAILABLE || formatMessage(response) == formatMessage(h.Read(request, nil))
+	return response.Error.GetCode() == wire.Code_UNAVAILABLE ||
+		formatMessage(response) == formatMessage(h.Read(request, nil))
 }
 
 func TestSessionsFromADamagedStoreAreCorrectOrFail(t *testing.T) {
@@ -44,7 +47,8 @@ func TestSessionsFromADamagedStoreAreCorrectOrFail(t *testing.T) {
 	ownerID := h.Read(newRequest(&wire.ListSessions{}), nil).GetSessions().Sessions[0].Id
 	visitDamagedStores(t, h.store, "est", func(damaged kv.Store, description string) {
 		for _, request := range []*wire.Request{
-			newRequest(&wire.ListSessions{}), newRequest(&wire.ListSessions{PageSize: 1}), newRequest(&wire.GetSession{SessionId: ownerID}),
+			newRequest(&wire.ListSessions{}), newRequest(&wire.ListSessions{PageSize: 1}),
+			newRequest(&wire.GetSession{SessionId: ownerID}),
 		} {
 			require.True(t, isCorrectOrUnavailable(h, damaged, request), "%s: %v", description, request)
 		}
@@ -53,10 +57,13 @@ func TestSessionsFromADamagedStoreAreCorrectOrFail(t *testing.T) {
 
 func TestListedLockIsCorrectOrFails(t *testing.T) {
 	h, request := newHarness(t, 1), newRequest(&wire.ListLocks{Path: "/"})
-	h.requireSuccess(newRequest(&wire.Acquire{Path: "/delayed", SessionId: h.openSession("crashed"), LockDelayMs: 60_000}))
+	h.requireSuccess(
+		newRequest(&wire.Acquire{Path: "/delayed", SessionId: h.openSession("crashed"), LockDelayMs: 60_000}))
 	h.advanceClock(wire.DefaultSessionLease + time.Second)
 	for _, path := range []string{"/delayed", "/l", "/l"} {
-		h.requireSuccess(newRequest(&wire.Acquire{Path: path, SessionId: h.openSession("owner"), Wait: true, Value: []byte("value")}))
+		h.requireSuccess(newRequest(&wire.Acquire{
+			Path: path, SessionId: h.openSession("owner"), Wait: true, Value: []byte("value"),
+		}))
 	}
 	require.Len(t, h.Read(request, nil).GetLocks().GetLocks(), 2)
 	visitDamagedStores(t, h.store, "ls", func(damaged kv.Store, description string) {
@@ -68,7 +75,8 @@ func TestListedLockIsCorrectOrFails(t *testing.T) {
 func TestListingOfLocksAcceptsLaterChanges(t *testing.T) {
 	h, request := newHarness(t, 1), newRequest(&wire.ListLocks{Path: "/"})
 	acquire := func() {
-		h.requireSuccess(newRequest(&wire.Acquire{Path: "/l", SessionId: h.openSession("owner"), Wait: true, LockDelayMs: 60_000}))
+		h.requireSuccess(
+			newRequest(&wire.Acquire{Path: "/l", SessionId: h.openSession("owner"), Wait: true, LockDelayMs: 60_000}))
 	}
 	expire := func() { h.advanceClock(40 * time.Second) }
 	for _, change := range []func(){acquire, acquire, expire, expire, expire} {
@@ -79,13 +87,13 @@ func TestListingOfLocksAcceptsLaterChanges(t *testing.T) {
 		require.Equal(t, expected, formatMessage(h.Read(request, nil)))
 		h.store = current
 	}
-	require.Zero(t, h.countKeys(kindLock))
+	require.Zero(t, h.countKeys(codec.KindLock))
 }
 
 func TestLockHistoryShowsNoDamagedEvent(t *testing.T) {
 	h, request := newHarness(t, 1), newRequest(&wire.GetLockHistory{Path: "/l"})
 	sessionID := h.openSession("owner")
-	for range eventsPerHistoryChunk/2 + 1 {
+	for range locks.EventsPerHistoryChunk/2 + 1 {
 		h.cycleLock("/l", sessionID)
 	}
 	intact := h.store.(*kv.MemoryStore).Clone()
@@ -96,11 +104,13 @@ func TestLockHistoryShowsNoDamagedEvent(t *testing.T) {
 		if err != nil {
 			return // The key has changed to a kind that is loaded.
 		}
-		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()), description)
+		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()),
+			description)
 		// The next event must not give a damaged head a valid checksum. If the entry fails, so does the read.
 		acquire := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/l", SessionId: sessionID}))
 		_, _ = damaged.Apply([]Entry{{Index: h.Position().Index, Body: acquire}}, 0)
-		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()), description)
+		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()),
+			description)
 	})
 }
 
@@ -109,7 +119,8 @@ func TestReadNoticesTheLossOfEveryRecordOfAnItem(t *testing.T) {
 	h := newHarness(t, 1)
 	createEveryKind(h)
 	for kinds, request := range map[string]*wire.Request{
-		"cf": newRequest(&wire.GetFile{Path: "/d/f"}), "l": newRequest(&wire.ListLocks{Path: "/"}), "h": newRequest(&wire.GetLockHistory{Path: "/l"}),
+		"cf": newRequest(&wire.GetFile{Path: "/d/f"}), "l": newRequest(&wire.ListLocks{Path: "/"}),
+		"h": newRequest(&wire.GetLockHistory{Path: "/l"}),
 	} {
 		damaged := h.store.(*kv.MemoryStore).Clone()
 		batch := damaged.NewBatch()
@@ -122,11 +133,12 @@ func TestReadNoticesTheLossOfEveryRecordOfAnItem(t *testing.T) {
 }
 
 func TestMutationOfAFileWithoutItsMetadataRecordHasTheCorrectEffects(t *testing.T) {
-	deletion := newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/f"}}})
+	deletion := newRequest(
+		&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/f"}}})
 	for _, isDeletionLost := range []bool{false, true} {
 		h := newHarness(t, 1)
 		h.requireSuccess(newPutRequest("/f", []byte("old")), newPutRequest("/other", nil))
-		content, err := readValue(h.store, []byte("c/f"))
+		content, err := codec.ReadValue(h.store, []byte("c/f"))
 		require.NoError(t, err)
 		if isDeletionLost {
 			h.requireSuccess(deletion)

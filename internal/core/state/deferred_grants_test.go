@@ -17,7 +17,8 @@ func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
 	for range 4 {
 		sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
 		h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID, Wait: true}))
-		if sessionIDs = append(sessionIDs, sessionID); len(sessionIDs) <= 2 {
+		sessionIDs = append(sessionIDs, sessionID)
+		if len(sessionIDs) <= 2 {
 			h.requireSuccess(newRequest(&wire.Acquire{Path: "/abandoned", SessionId: sessionID, Wait: true}))
 		}
 	}
@@ -29,14 +30,14 @@ func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
 		require.False(t, output.Position.HasDueWork, "the primary would propose entries without a pause")
 		require.Empty(t, getLock().Holders)
 	}
-	require.EqualValues(t, 1, h.header.DelayCount, "a lock without waiters keeps no record")
+	require.EqualValues(t, 1, h.tx.Header.DelayCount, "a lock without waiters keeps no record")
 
 	h.reopen()
 	responses := h.applyLogEntry(newLogEntry(nil, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[3]})))
 	require.Equal(t, wire.Code_LOCK_HELD, responses[0].GetError().GetCode())
 	require.Equal(t, sessionIDs[2], getLock().Holders[0].SessionId)
 	require.Len(t, getLock().Waiters, 1)
-	require.Zero(t, h.header.DelayCount)
+	require.Zero(t, h.tx.Header.DelayCount)
 	h.getDigest()
 }
 
@@ -46,16 +47,18 @@ func TestRepeatedAcquireIsNotRefusedForDiskSpace(t *testing.T) {
 		h := newHarness(t, 0)
 		var sessionIDs []uint64
 		for range 3 {
-			sessionIDs = append(sessionIDs, h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id)
+			sessionIDs = append(sessionIDs,
+				h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id)
 		}
 		acquire := func(pressure logwire.DiskPressure, sessionIndex int) *wire.Error {
-			return h.submitUnderPressure(pressure, nil, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[sessionIndex], Wait: true})).Error
+			return h.submitUnderPressure(pressure, nil,
+				newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[sessionIndex], Wait: true})).Error
 		}
 		require.Nil(t, acquire(0, 0))
 		require.Nil(t, acquire(0, 1))
 		require.Equal(t, wire.Code_ALREADY_HELD, acquire(pressure, 0).GetCode())
 		require.Nil(t, acquire(pressure, 1))
 		require.Equal(t, wire.Code_QUOTA_EXCEEDED, acquire(pressure, 2).GetCode())
-		require.EqualValues(t, 2, h.header.ClaimCount)
+		require.EqualValues(t, 2, h.tx.Header.ClaimCount)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/core/state/txn"
 )
 
 // BenchmarkDigest measures, with a million files, what an upgrade adds to Open and a verification to a snapshot.
@@ -13,9 +15,8 @@ func BenchmarkDigest(b *testing.B) {
 	defer l.directory.Close()
 	b.Run("upgrade", func(b *testing.B) {
 		for b.Loop() {
-			digest, err := computeRecordDigest(l.store, &l.header)
+			_, err := txn.ComputeRecordDigest(l.store, &l.tx.Header)
 			require.NoError(b, err)
-			require.Equal(b, l.writes.digest.sums[kindFileInfo-firstKind], digest.sums[kindFileInfo-firstKind])
 		}
 	})
 	b.Run("verify", func(b *testing.B) {

@@ -9,15 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/sessions"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 const refuseGrowth = logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 
 func (h *harness) countStoredBytes() (totalBytes int) {
-	require.NoError(h.t, scanRange(h.store, nil, nil, func(key, value []byte) (bool, error) {
+	require.NoError(h.t, kv.ScanRange(h.store, nil, nil, func(key, value []byte) (bool, error) {
 		totalBytes += len(key) + len(value)
 		return true, nil
 	}))
@@ -34,21 +38,31 @@ func TestNoRequestGrowsTheStateWithoutBoundOnExhaustedDisks(t *testing.T) {
 		"close":   func(uint64) proto.Message { return &wire.CloseSession{SessionId: 1 << 40} },
 		"cancel":  func(uint64) proto.Message { return &wire.CancelAcquire{Path: "/lock", SessionId: sessionID} },
 		"early cancellation of a key": func(number uint64) proto.Message {
-			return &wire.CancelAcquire{Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: getPath(number)}}
+			return &wire.CancelAcquire{
+				Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: getPath(number)},
+			}
 		},
 		"early cancellation of a number": func(number uint64) proto.Message {
-			return &wire.CancelAcquire{Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{SessionId: sessionID, Number: 1<<20 + number}}
+			return &wire.CancelAcquire{
+				Path: "/lock", SessionId: sessionID,
+				AcquireId: &wire.RequestId{SessionId: sessionID, Number: 1<<20 + number},
+			}
 		},
 		"withdrawal": func(uint64) proto.Message {
 			return &wire.CancelAcquire{Path: "/lock", SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}
 		},
 		"rule": func(number uint64) proto.Message {
-			return &wire.SetAcl{Rule: &wire.AclRule{Path: getPath(number), Principal: "*", Permissions: wire.PermissionRead}}
+			return &wire.SetAcl{Rule: &wire.AclRule{
+				Path: getPath(number), Principal: "*", Permissions: wire.PermissionRead,
+			}}
 		},
 		"join": func(number uint64) proto.Message {
 			return &wire.JoinGroup{Path: "/g0", SessionId: sessionID, Weight: uint32(1 + number%2)}
 		},
-		"uncordon": func(uint64) proto.Message { return newGroupRequest(wire.ChangeGroup_UNCORDON, 0, "w").GetChangeGroup() },
+		"uncordon": func(uint64) proto.Message {
+			return newGroupRequest(wire.ChangeGroup_UNCORDON, 0,
+				"w").GetChangeGroup()
+		},
 	}
 	forms := map[string]func(number uint64) *wire.RequestId{
 		"key": func(number uint64) *wire.RequestId { return &wire.RequestId{Key: fmt.Sprintf("%100d", number)} },
@@ -105,7 +119,8 @@ func TestRemovalsThatFreeSpaceNeedNoAllowance(t *testing.T) {
 	h := newHarness(t, 0)
 	sessionID := h.openSession("user")
 	for number := range fileCount {
-		h.requireSuccess(newPutRequest(fmt.Sprint("/small/", number), nil), newPutRequest(fmt.Sprint("/large/", number), make([]byte, 1000)))
+		h.requireSuccess(newPutRequest(fmt.Sprint("/small/", number), nil),
+			newPutRequest(fmt.Sprint("/large/", number), make([]byte, 1000)))
 	}
 	deleteFile := func(id *wire.RequestId, path ...any) wire.Code {
 		request := newDeleteRequest(fmt.Sprint(path...))
@@ -114,10 +129,12 @@ func TestRemovalsThatFreeSpaceNeedNoAllowance(t *testing.T) {
 	}
 	var refusedNumbers []uint64
 	for number := range uint64(fileCount) {
-		if deleteFile(&wire.RequestId{Key: fmt.Sprint(strings.Repeat("s", 200), number)}, "/small/", number) == wire.Code_OVERLOADED {
+		if deleteFile(&wire.RequestId{Key: fmt.Sprint(strings.Repeat("s", 200), number)}, "/small/",
+			number) == wire.Code_OVERLOADED {
 			refusedNumbers = append(refusedNumbers, number)
 		}
-		require.Zero(t, deleteFile(&wire.RequestId{Key: fmt.Sprint(strings.Repeat("l", 200), number)}, "/large/", number))
+		require.Zero(t, deleteFile(&wire.RequestId{Key: fmt.Sprint(strings.Repeat("l", 200), number)}, "/large/",
+			number))
 	}
 	require.NotEmpty(t, refusedNumbers)
 	for _, number := range refusedNumbers {
@@ -129,18 +146,20 @@ func TestRemovalsThatFreeSpaceNeedNoAllowance(t *testing.T) {
 	}
 	require.Zero(t, h.Usage().FileCount)
 	h.expireResultsAfter(25 * time.Hour)
-	require.Zero(t, h.countKeys(kindResultAccount))
+	require.Zero(t, h.countKeys(codec.KindResultAccount))
 }
 
 func TestRemovalsWithoutAnEffectHaveNoLimitAndUseNoneOfTheRefusals(t *testing.T) {
 	h := newHarness(t, 0)
 	sessionID := h.openSession("user")
 	submitKeyed := func(request *wire.Request, key ...any) wire.Code {
-		return h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, setRequestKey(request, fmt.Sprint(key...))).GetError().GetCode()
+		return h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil,
+			setRequestKey(request, fmt.Sprint(key...))).GetError().GetCode()
 	}
 	for number := range 2500 {
 		require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete", number))
-		require.Zero(t, submitKeyed(newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: sessionID}), "cancel", number))
+		require.Zero(t, submitKeyed(newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: sessionID}), "cancel",
+			number))
 	}
 	require.Equal(t, wire.Code_QUOTA_EXCEEDED, submitKeyed(newPutRequest("/file", nil), "put"))
 }
@@ -149,19 +168,20 @@ func TestFullCellWithoutFilesFreesItsKeyedResults(t *testing.T) {
 	h := newHarness(t, 0)
 	h.requireSuccess(setRequestKey(newPutRequest("/file", nil), "put"))
 	require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newDeleteRequest("/file")).Error)
-	knownissue.ExpectFailure(t, "storage-3", h.countKeys(kindCallerResult) == 0)
+	knownissue.ExpectFailure(t, "storage-3", h.countKeys(codec.KindCallerResult) == 0)
 }
 
 func TestUpgradeOnExhaustedDisksLeavesTheAllowanceOfSessions(t *testing.T) {
 	h := newHarnessWithFormat(t, wire.StateFormat4)
-	for range maxExtraSessionCount {
+	for range sessions.MaxExtraSessionCount {
 		h.openSession("user")
 	}
 	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5, DiskPressure: refuseGrowth})
-	for range maxExtraSessionCount {
+	for range sessions.MaxExtraSessionCount {
 		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error)
 	}
-	requireQuotaError(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error, "disk space")
+	requireQuotaError(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error,
+		"disk space")
 }
 
 func TestAdministrationWorksOnFullDisks(t *testing.T) {
@@ -172,7 +192,9 @@ func TestAdministrationWorksOnFullDisks(t *testing.T) {
 			newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"), newGroupRequest(wire.ChangeGroup_UNCORDON, 0, "w"),
 			newGroupRequest(wire.ChangeGroup_PIN, 0, "w"), newGroupRequest(wire.ChangeGroup_UNPIN, 0, ""),
 			newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""), newGroupRequest(wire.ChangeGroup_ENABLE, 0, ""),
-			newRequest(&wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}}}),
+			newRequest(&wire.ChangeGroup{
+				Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}},
+			}),
 			newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "*", Permissions: wire.PermissionRead}}),
 			newRequest(&wire.SetQuota{Principal: "flood", MaxSessions: new(uint64(1))}),
 		} {
@@ -187,9 +209,10 @@ func TestAllowanceOfSettingsReturnsOnlyWithDiskSpace(t *testing.T) {
 	addCordon := func() *wire.Error {
 		return h.submitUnderPressure(refuseGrowth, nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w")).Error
 	}
-	for number := range maxExtraSettingCount / 2 {
+	for number := range txn.MaxExtraSettingCount / 2 {
 		require.Nil(t, addCordon())
-		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.SetQuota{Principal: fmt.Sprint(number), MaxSessions: new(uint64(1))})).Error)
+		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil,
+			newRequest(&wire.SetQuota{Principal: fmt.Sprint(number), MaxSessions: new(uint64(1))})).Error)
 	}
 	h.reopen()
 	requireQuotaError(t, addCordon(), "disk space")
@@ -202,15 +225,16 @@ func TestExhaustedDisksRefuseNoKeyedDelete(t *testing.T) {
 	var err *wire.Error
 	for number := 0; number < 2500 && err == nil; number++ {
 		h.requireSuccess(newPutRequest("/file", nil))
-		err = h.submitUnderPressure(refuseGrowth, nil, setRequestKey(newDeleteRequest("/file"), fmt.Sprintf("%0200d", number))).Error
+		err = h.submitUnderPressure(refuseGrowth, nil,
+			setRequestKey(newDeleteRequest("/file"), fmt.Sprintf("%0200d", number))).Error
 	}
 	knownissue.ExpectFailure(t, "storage-5", err == nil)
 }
 
 func TestExhaustedDisksRefuseNoSession(t *testing.T) {
 	h := newHarness(t, 0)
-	for range maxExtraSessionCount + 1 {
+	for range sessions.MaxExtraSessionCount + 1 {
 		h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{}))
 	}
-	knownissue.ExpectFailure(t, "storage-5", h.header.SessionCount > maxExtraSessionCount)
+	knownissue.ExpectFailure(t, "storage-5", h.tx.Header.SessionCount > sessions.MaxExtraSessionCount)
 }

@@ -97,7 +97,8 @@ func (l *dispatchLoad) newPut(path string, sizeBytes int, version uint64) *wire.
 }
 
 func (l *dispatchLoad) addMutation(sessionID, expected uint64, request *wire.Request) {
-	if l.requestCount++; sessionID != 0 {
+	l.requestCount++
+	if sessionID != 0 {
 		request.Id = &wire.RequestId{SessionId: sessionID, Number: l.requestCount, LowestOutstanding: l.requestCount}
 	}
 	batch := l.entry.Batches[0]
@@ -117,7 +118,9 @@ func (l *dispatchLoad) putFile(path string, sizeBytes int, conditions ...*wire.C
 
 func (l *dispatchLoad) writeShardState() {
 	shard := l.drawShard()
-	fence := &wire.Condition{Kind: wire.Condition_SEQUENCER, Path: formatShardPath(shard), Value: l.firstSequencer + uint64(shard)}
+	fence := &wire.Condition{
+		Kind: wire.Condition_SEQUENCER, Path: formatShardPath(shard), Value: l.firstSequencer + uint64(shard),
+	}
 	l.putFile(formatTaskPath("state", shard), l.drawFileSize(), fence)
 }
 
@@ -149,16 +152,22 @@ func (l *dispatchLoad) startJob(isContended bool) {
 	l.sequencer++
 	sequencer := l.sequencer
 	acquire := func(sessionID, expected uint64) {
-		l.addMutation(sessionID, expected, &wire.Request{Operation: &wire.Request_Acquire{Acquire: &wire.Acquire{Path: path, SessionId: sessionID, Wait: true}}})
+		l.addMutation(sessionID, expected,
+			&wire.Request{Operation: &wire.Request_Acquire{Acquire: &wire.Acquire{
+				Path: path, SessionId: sessionID, Wait: true,
+			}}})
 	}
 	release := func() {
-		l.addMutation(holderID, 0, &wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{Path: path, SessionId: holderID, Sequencer: sequencer}}})
+		l.addMutation(holderID, 0, &wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{
+			Path: path, SessionId: holderID, Sequencer: sequencer,
+		}}})
 	}
 	acquire(holderID, sequencer)
 	duration := jobHoldTime
 	if isContended {
 		duration *= 2
-		contenderID := l.firstSessionID + (holderID-l.firstSessionID+uint64(1+l.random.IntN(l.sessionCount-1)))%uint64(l.sessionCount)
+		contenderID := l.firstSessionID + (holderID-l.firstSessionID+uint64(1+l.random.IntN(l.sessionCount-1)))%uint64(
+			l.sessionCount)
 		l.scheduleAction(jobHoldTime/2, func() { acquire(contenderID, 0) })
 		l.scheduleAction(jobHoldTime, func() {
 			release()
@@ -176,7 +185,8 @@ func (l *dispatchLoad) renewWorker() {
 	l.renewedCount++
 	renewal := &wire.RenewSessions{Number: uint64(l.renewedCount)}
 	for index := range sessionsPerWorker {
-		renewal.SessionIds = append(renewal.SessionIds, l.firstSessionID+uint64((l.renewedCount*sessionsPerWorker+index)*7919%l.sessionCount))
+		renewal.SessionIds = append(renewal.SessionIds,
+			l.firstSessionID+uint64((l.renewedCount*sessionsPerWorker+index)*7919%l.sessionCount))
 	}
 	l.addMutation(0, 0, &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}})
 }
@@ -205,13 +215,15 @@ func (l *dispatchLoad) generateArrivals(ratePerSecond float64, arrive func()) {
 // generateRound returns the next entry, and the reads that follow it.
 func (l *dispatchLoad) generateRound(rateFactor float64) (*logwire.Entry, *logwire.CommandBatch) {
 	l.roundIndex++
-	l.entry, l.reads = &logwire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()}, new(logwire.CommandBatch)
+	l.entry, l.reads = &logwire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()},
+		new(logwire.CommandBatch)
 	l.entry.Batches = []*logwire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%gatewayCount)}}
 	for _, action := range l.actionsByRound[l.roundIndex] {
 		action()
 	}
 	delete(l.actionsByRound, l.roundIndex)
-	for time.Duration(l.renewedCount*sessionsPerWorker)*renewalInterval < time.Duration(l.roundIndex*l.sessionCount)**roundInterval {
+	for time.Duration(
+		l.renewedCount*sessionsPerWorker)*renewalInterval < time.Duration(l.roundIndex*l.sessionCount)**roundInterval {
 		l.renewWorker()
 	}
 	l.generateArrivals(*steadyWriteRate, func() { l.putFile(formatDatasetPath(l.random.IntN(l.fileCount)), 256) })
@@ -224,7 +236,8 @@ func (l *dispatchLoad) generateRound(rateFactor float64) (*logwire.Entry, *logwi
 	rateFactor /= gatewayCount
 	l.generateArrivals(rateFactor*11250, func() { l.readFile(l.drawDatasetPath()) })
 	l.generateArrivals(rateFactor*750, func() { l.readFile(formatTaskPath("state", l.drawShard())) })
-	l.generateArrivals(rateFactor*1500, func() { l.addFileRead(l.drawDatasetPath()+".absent", getErrorOutcome(wire.Code_NOT_FOUND)) })
+	l.generateArrivals(rateFactor*1500,
+		func() { l.addFileRead(l.drawDatasetPath()+".absent", getErrorOutcome(wire.Code_NOT_FOUND)) })
 	l.generateArrivals(rateFactor*1350, func() { l.checkSequencer(0, 0) })
 	l.generateArrivals(rateFactor*150, func() { l.checkSequencer(1, getErrorOutcome(wire.Code_STALE_SEQUENCER)) })
 	return l.entry, l.reads

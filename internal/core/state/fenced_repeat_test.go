@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -12,7 +13,7 @@ import (
 
 func newHarnessWithFormat(t *testing.T, format uint32) *harness {
 	t.Helper()
-	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+	h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
 	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: format}})
 	return h
 }
@@ -20,13 +21,16 @@ func newHarnessWithFormat(t *testing.T, format uint32) *harness {
 func newFencedPut(content, lockPath string, sequencer uint64) *wire.Request {
 	request := newPutRequest("/order", []byte(content))
 	request.Id = &wire.RequestId{Key: "order"}
-	request.GetTransaction().Conditions = []*wire.Condition{{Kind: wire.Condition_SEQUENCER, Path: lockPath, Value: sequencer}}
+	request.GetTransaction().Conditions = []*wire.Condition{{
+		Kind: wire.Condition_SEQUENCER, Path: lockPath, Value: sequencer,
+	}}
 	return request
 }
 
 func (h *harness) acquireInNewSession(path string) (sessionID, sequencer uint64) {
 	sessionID = h.openSession("holder")
-	return sessionID, h.requireSuccess(newRequest(&wire.Acquire{Path: path, SessionId: sessionID})).GetAcquire().Sequencer
+	return sessionID, h.requireSuccess(
+		newRequest(&wire.Acquire{Path: path, SessionId: sessionID})).GetAcquire().Sequencer
 }
 
 func TestKeyedWriteIsRepeatedUnderALaterGrant(t *testing.T) {
@@ -39,7 +43,9 @@ func TestKeyedWriteIsRepeatedUnderALaterGrant(t *testing.T) {
 	repeated := h.requireSuccess(newFencedPut("truck", "/l", sequencer))
 	require.True(t, repeated.Deduplicated)
 	require.Equal(t, first.Revision, repeated.Revision)
-	for _, different := range []*wire.Request{newFencedPut("other", "/l", sequencer), newFencedPut("truck", "/other", sequencer)} {
+	for _, different := range []*wire.Request{
+		newFencedPut("other", "/l", sequencer), newFencedPut("truck", "/other", sequencer),
+	} {
 		require.Equal(t, wire.Code_REQUEST_ID_REUSED, h.submitRequest(different).GetError().GetCode())
 	}
 }
@@ -50,7 +56,8 @@ func TestResultOfFormat4KeepsItsSequencer(t *testing.T) {
 	h.requireSuccess(newFencedPut("truck", "/l", sequencer))
 	for range 2 {
 		require.True(t, h.requireSuccess(newFencedPut("truck", "/l", sequencer)).Deduplicated)
-		require.Equal(t, wire.Code_REQUEST_ID_REUSED, h.submitRequest(newFencedPut("truck", "/l", sequencer+1)).GetError().GetCode())
+		require.Equal(t, wire.Code_REQUEST_ID_REUSED,
+			h.submitRequest(newFencedPut("truck", "/l", sequencer+1)).GetError().GetCode())
 		h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -35,14 +36,17 @@ func TestGuardOfASubtree(t *testing.T) {
 			h := newHarnessWithFormat(t, wire.StateFormat5)
 			revision := h.requireSuccess(newPutRequest("/tree/listed", nil)).Revision
 			h.cycleLock("/tree/listed", h.openSession("holder"))
-			requests := []*wire.Request{test.concurrent, newGuardedPut(&wire.FileGuard{Path: "/tree", UnchangedAfterRevision: revision, PathHashes: test.pathHashes})}
+			requests := []*wire.Request{test.concurrent, newGuardedPut(&wire.FileGuard{
+				Path: "/tree", UnchangedAfterRevision: revision, PathHashes: test.pathHashes,
+			})}
 			if !isSameEntry {
 				h.requireSuccess(test.concurrent)
 				h.reopen()
 				requests = requests[1:]
 			}
 			responses := h.applyLogEntry(newLogEntry(nil, requests...))
-			require.Equal(t, test.expected, responses[len(responses)-1].GetError().GetCode(), "%s, isSameEntry=%t", name, isSameEntry)
+			require.Equal(t, test.expected, responses[len(responses)-1].GetError().GetCode(), "%s, isSameEntry=%t",
+				name, isSameEntry)
 		}
 	}
 }
@@ -51,24 +55,28 @@ func TestGuardOfASubtreeNeedsARecentRevision(t *testing.T) {
 	h := newHarnessWithFormat(t, wire.StateFormat5)
 	oldRevision := h.requireSuccess(newPutRequest("/a", nil)).Revision
 	const pathBytes = 1000
-	for range maxGuardEventBytes/pathBytes + 1 {
+	for range files.MaxGuardEventBytes/pathBytes + 1 {
 		h.requireSuccess(newPutRequest("/"+strings.Repeat("x", pathBytes), nil))
 	}
-	for _, revision := range []uint64{oldRevision, h.header.Revision + 1, math.MaxUint64} {
+	for _, revision := range []uint64{oldRevision, h.tx.Header.Revision + 1, math.MaxUint64} {
 		response := h.submitRequest(newGuardedPut(&wire.FileGuard{Path: "/tree", UnchangedAfterRevision: revision}))
 		require.Equal(t, wire.Code_FAILED_PRECONDITION, response.GetError().GetCode())
 	}
-	h.requireSuccess(newGuardedPut(&wire.FileGuard{Path: "/tree", UnchangedAfterRevision: h.header.Revision}))
+	h.requireSuccess(newGuardedPut(&wire.FileGuard{Path: "/tree", UnchangedAfterRevision: h.tx.Header.Revision}))
 }
 
 func TestGuardOfAnEmptyFileAppliesFromFormat5(t *testing.T) {
 	h := newHarnessWithFormat(t, wire.StateFormat4)
-	h.requireSuccess(newPutRequest("/full", []byte("content")), newPutRequest("/empty", nil), newGuardedPut(&wire.FileGuard{Path: "/full"}))
+	h.requireSuccess(newPutRequest("/full", []byte("content")), newPutRequest("/empty", nil),
+		newGuardedPut(&wire.FileGuard{Path: "/full"}))
 	h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat5})
-	require.Equal(t, wire.Code_FAILED_PRECONDITION, h.submitRequest(newGuardedPut(&wire.FileGuard{Path: "/full"})).GetError().GetCode())
+	require.Equal(t, wire.Code_FAILED_PRECONDITION,
+		h.submitRequest(newGuardedPut(&wire.FileGuard{Path: "/full"})).GetError().GetCode())
 	h.requireSuccess(newGuardedPut(&wire.FileGuard{Path: "/empty"}), newGuardedPut(&wire.FileGuard{Path: "/absent"}))
 
-	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "writer", Permissions: wire.PermissionWrite}}))
-	responses := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "writer"}, newGuardedPut(&wire.FileGuard{Path: "/full"})))
+	h.requireSuccess(newRequest(
+		&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "writer", Permissions: wire.PermissionWrite}}))
+	responses := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "writer"},
+		newGuardedPut(&wire.FileGuard{Path: "/full"})))
 	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
 }

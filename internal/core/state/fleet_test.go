@@ -13,14 +13,18 @@ func formatShardPath(index int) string { return fmt.Sprint("/dispatch/shards/", 
 // populateFleet creates sessionCount sessions, of which every two hold and wait for one lock. It
 // returns the first session ID. sessionCount is a multiple of populateBatchSize.
 func populateFleet(h *harness, sessionCount int) uint64 {
-	firstID := h.header.SessionID + 1
+	firstID := h.tx.Header.SessionID + 1
 	for start := 0; start < sessionCount; start += populateBatchSize {
 		var requests []*wire.Request
 		for index := start; index < start+populateBatchSize; index++ {
 			id := firstID + uint64(index)
-			acquire := newRequest(&wire.Acquire{Path: formatShardPath(index / 2), SessionId: id, Wait: true, Value: []byte("worker.example:9000")})
+			acquire := newRequest(&wire.Acquire{
+				Path: formatShardPath(index / 2), SessionId: id, Wait: true, Value: []byte("worker.example:9000"),
+			})
 			acquire.Id = &wire.RequestId{SessionId: id, Number: 1}
-			requests = append(requests, newRequest(&wire.CreateSession{Name: fmt.Sprint("worker-", index), Nonce: fmt.Appendf(nil, "%016d", index)}), acquire)
+			requests = append(requests, newRequest(&wire.CreateSession{
+				Name: fmt.Sprint("worker-", index), Nonce: fmt.Appendf(nil, "%016d", index),
+			}), acquire)
 		}
 		h.requireSuccess(requests...)
 		h.events = nil

@@ -32,17 +32,20 @@ func (h *harness) queueSharedWaiters(path string, waiterCount int) {
 	var requests []*wire.Request
 	for index := range uint64(waiterCount) {
 		requests = append(requests, newRequest(&wire.CreateSession{Nonce: fmt.Appendf(nil, "%016d", index)}),
-			newRequest(&wire.Acquire{Path: path, SessionId: h.header.SessionID + 1 + index, Mode: wire.LockMode_SHARED, Wait: true}))
+			newRequest(&wire.Acquire{
+				Path: path, SessionId: h.tx.Header.SessionID + 1 + index, Mode: wire.LockMode_SHARED, Wait: true,
+			}))
 	}
 	h.requireSuccess(requests...)
 }
 
-// retainResults stores resultCount results of keyed writes for retention.
+// retainResults stores ResultCount results of keyed writes for retention.
 func (h *harness) retainResults(resultCount int, retention time.Duration) {
-	requests := []*wire.Request{newRequest(&wire.SetLimits{Limits: &wire.Limits{ResultRetentionSeconds: uint64(retention.Seconds())}})}
+	requests := []*wire.Request{newRequest(
+		&wire.SetLimits{Limits: &wire.Limits{ResultRetentionSeconds: uint64(retention.Seconds())}})}
 	for index := range resultCount {
 		put := newPutRequest("/keyed", nil)
-		put.Id = &wire.RequestId{Key: fmt.Sprint(h.header.Index, "-", index)}
+		put.Id = &wire.RequestId{Key: fmt.Sprint(h.tx.Header.Index, "-", index)}
 		requests = append(requests, put)
 	}
 	h.requireSuccess(requests...)
@@ -63,7 +66,8 @@ func TestFormat2KeepsItsEffects(t *testing.T) {
 	for range 9 {
 		h.advanceClock(8 * time.Minute)
 	}
-	require.Equal(t, [...]uint64{0x89c3859b1a454bd8, 0xc1a1e4127b52f8e}, [...]uint64{h.Position().Checksum, h.getDigest()})
+	require.Equal(t, [...]uint64{0x89c3859b1a454bd8, 0xc1a1e4127b52f8e},
+		[...]uint64{h.Position().Checksum, h.getDigest()})
 }
 
 // A retry can reach a replica on which commit 6bbbd85 has stored the rejection, so its text is the same too.
@@ -73,5 +77,6 @@ func TestFormat2LockDelayLastsUntilItsDueWork(t *testing.T) {
 	h.advanceClock(wire.DefaultSessionLease)
 	entry := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/expired/0", SessionId: h.openSession("successor")}))
 	entry.ClockAdvanceNs = int64(time.Second)
-	require.Equal(t, `lock "/expired/0" is in the lock-delay of an expired holder`, h.applyLogEntry(entry)[0].GetError().GetMessage())
+	require.Equal(t, `lock "/expired/0" is in the lock-delay of an expired holder`,
+		h.applyLogEntry(entry)[0].GetError().GetMessage())
 }

@@ -24,8 +24,10 @@ func FuzzValidatedRequests(f *testing.F) {
 		require.NoError(f, err)
 		batch := new(logwire.CommandBatch)
 		for line := range strings.Lines(string(script)) {
-			if request := new(wire.Request); prototext.Unmarshal([]byte(line), request) == nil && request.Operation != nil {
-				batch.Commands = append(batch.Commands, &logwire.Command{Request: request, Token: 500, Caller: &logwire.Caller{Operator: true}})
+			if request := new(wire.Request); prototext.Unmarshal([]byte(line), request) == nil &&
+				request.Operation != nil {
+				batch.Commands = append(batch.Commands,
+					&logwire.Command{Request: request, Token: 500, Caller: &logwire.Caller{Operator: true}})
 			}
 		}
 		f.Add(wire.AppendMessage(nil, batch))
@@ -36,7 +38,7 @@ func FuzzValidatedRequests(f *testing.F) {
 			return
 		}
 		h := newHarness(t, 0)
-		h.bounds = smallBounds
+		h.tx.Bounds = smallBounds
 		for _, command := range batch.Commands {
 			if wire.ValidateRequest(command.Request) == nil {
 				require.NotEqual(t, wire.Code_UNAVAILABLE, h.Read(command.Request, command.Caller).Error.GetCode())

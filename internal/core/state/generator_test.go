@@ -46,7 +46,8 @@ func (g *logGenerator) drawEntry() *logwire.Entry {
 		if request.GetRenewSessions() == nil {
 			request.Id = g.drawRequestID(request.GetCancelAcquire() == nil)
 		}
-		if g.requests = append(g.requests, request); kind != "delayed" {
+		g.requests = append(g.requests, request)
+		if kind != "delayed" {
 			requests = append(requests, request)
 		}
 	}
@@ -64,14 +65,18 @@ func (g *logGenerator) drawRecentRequest() *wire.Request {
 
 func (g *logGenerator) drawSessionID() uint64 {
 	const absentID = 1
-	return drawValue(g.t, "session", append(slices.Sorted(maps.Keys(g.model.sessions)), g.model.sessionID+1, absentID)...)
+	return drawValue(g.t, "session",
+		append(slices.Sorted(maps.Keys(g.model.sessions)), g.model.sessionID+1, absentID)...)
 }
 
 func (g *logGenerator) drawRequestID(mayReuse bool) *wire.RequestId {
 	number := uint64(len(g.requests) + 20)
 	switch form := drawValue(g.t, "ID form", "session", "session", "caller", "gateway", "none", "reused"); {
 	case form == "session":
-		return &wire.RequestId{SessionId: g.drawSessionID(), Number: number, LowestOutstanding: number - drawValue(g.t, "window", number, 20, 0)}
+		return &wire.RequestId{
+			SessionId: g.drawSessionID(), Number: number,
+			LowestOutstanding: number - drawValue(g.t, "window", number, 20, 0),
+		}
 	case form == "caller":
 		return &wire.RequestId{Key: strconv.FormatUint(number, 10)}
 	case form == "gateway":
@@ -85,23 +90,28 @@ func (g *logGenerator) drawRequestID(mayReuse bool) *wire.RequestId {
 
 // drawClaim returns an existing claim, or one that does not exist. Its sequencer is not 0.
 func (g *logGenerator) drawClaim() modelClaim {
-	absent := &modelClaim{Acquire: &wire.Acquire{Path: "/a", SessionId: g.drawSessionID()}, sequencer: g.model.sequencer}
+	absent := &modelClaim{
+		Acquire: &wire.Acquire{Path: "/a", SessionId: g.drawSessionID()}, sequencer: g.model.sequencer,
+	}
 	c := *drawValue(g.t, "claim", append(slices.Clone(g.model.claims), absent)...)
 	c.sequencer = max(c.sequencer, 1)
 	return c
 }
 
 func (g *logGenerator) drawOperation() proto.Message {
-	kind := drawValue(g.t, "operation", "acquire", "transaction", "acquire", "release", "renew", "cancel", "transaction", "acquire", "create", "close", "revoke")
+	kind := drawValue(g.t, "operation", "acquire", "transaction", "acquire", "release", "renew", "cancel",
+		"transaction", "acquire", "create", "close", "revoke")
 	if len(g.model.sessions) < 3 && rapid.Bool().Draw(g.t, "create") {
 		kind = "create"
 	}
 	switch kind {
 	case "acquire":
 		return &wire.Acquire{
-			Path: drawValue(g.t, "lock", generatedLockPaths...), SessionId: g.drawSessionID(), Wait: drawValue(g.t, "wait", true, true, false),
-			Mode:  drawValue(g.t, "mode", wire.LockMode_EXCLUSIVE, wire.LockMode_SHARED),
-			Value: []byte(drawValue(g.t, "value", "", strings.Repeat("v", 17))), LockDelayMs: drawValue[uint32](g.t, "lock-delay", 0, 1000, 3000),
+			Path: drawValue(g.t, "lock", generatedLockPaths...), SessionId: g.drawSessionID(),
+			Wait:        drawValue(g.t, "wait", true, true, false),
+			Mode:        drawValue(g.t, "mode", wire.LockMode_EXCLUSIVE, wire.LockMode_SHARED),
+			Value:       []byte(drawValue(g.t, "value", "", strings.Repeat("v", 17))),
+			LockDelayMs: drawValue[uint32](g.t, "lock-delay", 0, 1000, 3000),
 		}
 	case "release":
 		c := g.drawClaim()
@@ -111,7 +121,10 @@ func (g *logGenerator) drawOperation() proto.Message {
 	case "transaction":
 		return g.drawTransaction()
 	case "renew":
-		return &wire.RenewSessions{SessionIds: []uint64{g.drawSessionID(), g.drawSessionID()}, Number: drawValue(g.t, "number", uint64(len(g.requests)), 0)}
+		return &wire.RenewSessions{
+			SessionIds: []uint64{g.drawSessionID(), g.drawSessionID()},
+			Number:     drawValue(g.t, "number", uint64(len(g.requests)), 0),
+		}
 	case "close":
 		return &wire.CloseSession{SessionId: g.drawSessionID()}
 	case "revoke":
@@ -127,7 +140,9 @@ func (g *logGenerator) drawCancellation() *wire.CancelAcquire {
 	keepGrant := rapid.Bool().Draw(g.t, "keep grant")
 	for _, request := range slices.Backward(g.requests) {
 		if acquire := request.GetAcquire(); acquire != nil && request.Id != nil && request.Id.GatewayNonce == 0 {
-			candidates = append(candidates, &wire.CancelAcquire{Path: acquire.Path, SessionId: acquire.SessionId, AcquireId: request.Id, KeepGrant: keepGrant})
+			candidates = append(candidates, &wire.CancelAcquire{
+				Path: acquire.Path, SessionId: acquire.SessionId, AcquireId: request.Id, KeepGrant: keepGrant,
+			})
 		}
 	}
 	return drawValue(g.t, "cancellation", candidates...)
@@ -139,14 +154,21 @@ func (g *logGenerator) drawTransaction() *wire.Transaction {
 		path, c := drawValue(g.t, "condition path", generatedFilePaths...), g.drawClaim()
 		transaction.Conditions = append(transaction.Conditions, drawValue(g.t, "condition",
 			&wire.Condition{Kind: wire.Condition_SEQUENCER, Path: c.Path, Value: c.sequencer},
-			&wire.Condition{Kind: wire.Condition_MODIFY_REVISION, Path: path, Value: max(g.model.files[path].GetInfo().GetModifyRevision(), 1)},
-			&wire.Condition{Kind: wire.Condition_ABSENT, Path: path}, &wire.Condition{Kind: wire.Condition_EXISTS, Path: path}))
+			&wire.Condition{
+				Kind: wire.Condition_MODIFY_REVISION, Path: path,
+				Value: max(g.model.files[path].GetInfo().GetModifyRevision(), 1),
+			},
+			&wire.Condition{Kind: wire.Condition_ABSENT, Path: path},
+			&wire.Condition{Kind: wire.Condition_EXISTS, Path: path}))
 	}
-	for _, path := range rapid.SliceOfNDistinct(rapid.SampledFrom(generatedFilePaths), 1, 3, rapid.ID).Draw(g.t, "paths") {
+	for _, path := range rapid.SliceOfNDistinct(rapid.SampledFrom(generatedFilePaths), 1, 3, rapid.ID).Draw(g.t,
+		"paths") {
 		content := rapid.SliceOfN(rapid.Byte(), 0, 4).Draw(g.t, "content")
 		transaction.Operations = append(transaction.Operations, drawValue(g.t, "file operation",
 			&wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: content},
-			&wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: content, EphemeralSessionId: g.drawSessionID()},
+			&wire.FileOperation{
+				Kind: wire.FileOperation_PUT, Path: path, Content: content, EphemeralSessionId: g.drawSessionID(),
+			},
 			&wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: path}))
 	}
 	return transaction

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -36,10 +37,10 @@ func TestGoldenChecksums(t *testing.T) {
 		var formats []int
 		step.ScanArgs(t, "seed", &seed)
 		step.ScanArgs(t, "formats", &formats)
-		testBounds := defaultBounds
+		testBounds := txn.DefaultBounds
 		if step.HasArg("small-bounds") {
 			testBounds = smallBounds
-			testBounds.maxClaimsPerSession, testBounds.answersClosesAtOnce = 8, false
+			testBounds.MaxClaimsPerSession, testBounds.AnswersClosesAtOnce = 8, false
 		}
 		replay := goldenReplay{
 			log:       newSeededLog(openHarness(t, kv.NewMemoryStore(), testBounds), seed),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/groups"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -18,17 +19,22 @@ func newGroupRequest(action wire.ChangeGroup_Action, groupIndex int, workerName 
 }
 
 func TestCordonsAndPinsOfAllGroupsAreLimited(t *testing.T) {
-	const groupCount = maxCordonAndPinCount / maxCordonsPerGroup
+	const groupCount = groups.MaxCordonAndPinCount / groups.MaxCordonsPerGroup
 	h := newHarness(t, 1)
-	requests := []*wire.Request{newGroupRequest(wire.ChangeGroup_CREATE, groupCount, ""), newGroupRequest(wire.ChangeGroup_PIN, groupCount, "w")}
+	requests := []*wire.Request{
+		newGroupRequest(wire.ChangeGroup_CREATE, groupCount, ""),
+		newGroupRequest(wire.ChangeGroup_PIN, groupCount, "w"),
+	}
 	for groupIndex := range groupCount {
 		requests = append(requests, newGroupRequest(wire.ChangeGroup_CREATE, groupIndex, ""))
 	}
-	for index := range maxCordonAndPinCount - 1 {
+	for index := range groups.MaxCordonAndPinCount - 1 {
 		requests = append(requests, newGroupRequest(wire.ChangeGroup_CORDON, index%groupCount, fmt.Sprint(index)))
 	}
 	h.requireSuccess(requests...)
-	excess := []*wire.Request{newGroupRequest(wire.ChangeGroup_CORDON, groupCount, "w"), newGroupRequest(wire.ChangeGroup_PIN, 1, "w")}
+	excess := []*wire.Request{
+		newGroupRequest(wire.ChangeGroup_CORDON, groupCount, "w"), newGroupRequest(wire.ChangeGroup_PIN, 1, "w"),
+	}
 	for range 2 {
 		for _, request := range excess {
 			require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitRequest(request).Error.GetCode())
@@ -44,22 +50,28 @@ func TestJoinScansALimitedNumberOfClaims(t *testing.T) {
 	h := newHarness(t, 1)
 	sessionID := h.openSession("worker")
 	newJoinRequest := func(path string) *wire.Request {
-		return newRequest(&wire.JoinGroup{Path: path, SessionId: sessionID, Settings: &wire.GroupSettings{ShardCount: new(uint32(1))}})
+		return newRequest(&wire.JoinGroup{
+			Path: path, SessionId: sessionID, Settings: &wire.GroupSettings{ShardCount: new(uint32(1))},
+		})
 	}
 	var requests []*wire.Request
-	for index := range maxClaimsAtJoin {
+	for index := range groups.MaxClaimsAtJoin {
 		requests = append(requests, newRequest(&wire.Acquire{Path: fmt.Sprint("/", index), SessionId: sessionID}))
 	}
 	h.requireSuccess(requests...)
-	h.requireSuccess(newJoinRequest("/first"), newRequest(&wire.Acquire{Path: "/last", SessionId: sessionID}), newJoinRequest("/first"))
+	h.requireSuccess(newJoinRequest("/first"), newRequest(&wire.Acquire{Path: "/last", SessionId: sessionID}),
+		newJoinRequest("/first"))
 	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitRequest(newJoinRequest("/second")).Error.GetCode())
 }
 
 func TestShardsThatAnEntryAddsAndRemovesGetNoBlocks(t *testing.T) {
 	h := newHarness(t, 1)
 	newResizeRequest := func(shardCount uint32) *wire.Request {
-		return newRequest(&wire.ChangeGroup{Path: "/g0", Action: wire.ChangeGroup_CONFIGURE, Settings: &wire.GroupSettings{ShardCount: &shardCount}})
+		return newRequest(&wire.ChangeGroup{
+			Path: "/g0", Action: wire.ChangeGroup_CONFIGURE, Settings: &wire.GroupSettings{ShardCount: &shardCount},
+		})
 	}
-	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newResizeRequest(wire.MaxShardCount), newResizeRequest(1))
-	require.Len(t, h.groups.byPath["/g0"].blocks, 1)
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newResizeRequest(wire.MaxShardCount),
+		newResizeRequest(1))
+	require.Equal(t, groups.ShardsPerBlock, h.groups.GetReservedShardCount())
 }

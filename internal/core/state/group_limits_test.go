@@ -7,17 +7,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/groups"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // setShardCount creates or resizes a group as principal, and returns the error, or nil.
 func (h *harness) setShardCount(principal, path string, shardCount uint32) *wire.Error {
-	change := &wire.ChangeGroup{Path: path, Action: wire.ChangeGroup_CONFIGURE, Settings: &wire.GroupSettings{ShardCount: &shardCount}}
-	if h.groups.byPath[path] == nil {
+	change := &wire.ChangeGroup{
+		Path: path, Action: wire.ChangeGroup_CONFIGURE, Settings: &wire.GroupSettings{ShardCount: &shardCount},
+	}
+	if h.Read(newRequest(&wire.GetGroup{Path: path}), nil).Error.GetCode() == wire.Code_NOT_FOUND {
 		change.Action = wire.ChangeGroup_CREATE
 	}
-	return h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: principal, Operator: true}, newRequest(change)))[0].Error
+	return h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: principal, Operator: true},
+		newRequest(change)))[0].Error
+}
+
+func (h *harness) readGroupEpoch(path string) uint64 {
+	var view GroupView
+	view.Path = path
+	require.True(h.t, h.UpdateGroupView(&view, func(uint32, ShardView) {}))
+	return view.Epoch
 }
 
 func requireQuotaError(t *testing.T, err *wire.Error, expectedText string) {
@@ -46,20 +58,21 @@ func TestPrincipalQuotaLimitsTheShardsOfItsGroups(t *testing.T) {
 func TestSubtreeWithAQuotaLeavesHalfOfEachGroupLimit(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requireSuccess(newRequest(&wire.SetQuota{Path: "/team", MaxStoredBytes: new(uint64(1 << 20))}))
-	for index := range maxGroupCount / 2 {
+	for index := range groups.MaxGroupCount / 2 {
 		require.Nil(t, h.setShardCount("", fmt.Sprint("/team/", index), 1))
 	}
 	requireQuotaError(t, h.setShardCount("", "/team/excess", 1), `path "/team"`)
 	requireQuotaError(t, h.setShardCount("", "/team/0", wire.MaxShardCount), `path "/team"`)
-	require.Nil(t, h.setShardCount("", "/team/0", maxShardSettingsCount))
-	for start := 0; start < maxShardSettingsCount/2; start += 1024 {
+	require.Nil(t, h.setShardCount("", "/team/0", groups.MaxShardSettingsCount))
+	for start := 0; start < groups.MaxShardSettingsCount/2; start += 1024 {
 		change := &wire.ChangeGroup{Path: "/team/0", Action: wire.ChangeGroup_SET_COSTS}
 		for offset := range 1024 {
 			change.Costs = append(change.Costs, &wire.ShardCost{Index: uint32(start + offset), Cost: 2})
 		}
 		h.requireSuccess(newRequest(change))
 	}
-	requireQuotaError(t, h.submitRequest(newRequest(&wire.ChangeGroup{Path: "/team/1", Action: wire.ChangeGroup_DISABLE})).Error, `path "/team"`)
+	requireQuotaError(t, h.submitRequest(
+		newRequest(&wire.ChangeGroup{Path: "/team/1", Action: wire.ChangeGroup_DISABLE})).Error, `path "/team"`)
 	require.Nil(t, h.setShardCount("", "/team-b", wire.MaxShardCount))
 }
 
@@ -70,7 +83,8 @@ func TestRemovedShardsUseMemoryAndQuotaOnlyUntilTheirRelease(t *testing.T) {
 	require.Nil(t, h.setShardCount("", "/g", shardCount))
 	sessionID := h.openSession("worker")
 	h.requireSuccess(newRequest(&wire.JoinGroup{Path: "/g", SessionId: sessionID}), newRequest(&wire.AssignShards{
-		Path: "/g", Epoch: h.groups.byPath["/g"].epoch, Assignments: []*wire.ShardAssignment{{Index: shardCount - 1, SessionId: sessionID}},
+		Path: "/g", Epoch: h.readGroupEpoch("/g"),
+		Assignments: []*wire.ShardAssignment{{Index: shardCount - 1, SessionId: sessionID}},
 	}))
 	grant := &wire.ShardGrant{Index: shardCount - 1, Sequencer: h.events[len(h.events)-1].Sequencer}
 	require.Nil(t, h.setShardCount("", "/g", 1))
@@ -78,18 +92,23 @@ func TestRemovedShardsUseMemoryAndQuotaOnlyUntilTheirRelease(t *testing.T) {
 		requireQuotaError(t, h.setShardCount("", "/other", 100), "max_lock_claims")
 		h.reopen()
 	}
-	h.requireSuccess(newRequest(&wire.ReleaseShards{Path: "/g", SessionId: sessionID, Grants: []*wire.ShardGrant{grant}}))
-	require.Equal(t, 1, cap(h.groups.byPath["/g"].blocks))
+	h.requireSuccess(
+		newRequest(&wire.ReleaseShards{Path: "/g", SessionId: sessionID, Grants: []*wire.ShardGrant{grant}}))
+	require.Equal(t, groups.ShardsPerBlock, h.groups.GetReservedShardCount())
 	require.Nil(t, h.setShardCount("", "/other", shardCount-1))
 }
 
 func TestFullCellAcceptsCordonsPinsAndDisabledShards(t *testing.T) {
 	h := newHarness(t, 1)
-	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""),
+		newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
 	require.Nil(t, h.setShardCount("", "/g0", 2))
-	entry := newLogEntry(nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"), newGroupRequest(wire.ChangeGroup_PIN, 0, "w"),
+	entry := newLogEntry(nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"),
+		newGroupRequest(wire.ChangeGroup_PIN, 0, "w"),
 		newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""),
-		newRequest(&wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Index: 1, Cost: 2}}}))
+		newRequest(&wire.ChangeGroup{
+			Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Index: 1, Cost: 2}},
+		}))
 	entry.DiskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
 	for _, response := range h.applyLogEntry(entry) {
 		require.Nil(t, response.Error)
@@ -102,22 +121,25 @@ func TestCostsThatLackDiskSpaceChangeNoOtherCost(t *testing.T) {
 	require.Nil(t, h.setShardCount("", "/g0", 2))
 	change := &wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}}}
 	h.requireSuccess(newRequest(change))
-	for range maxExtraSettingCount - 1 { // The allowance then fits one cost.
+	for range txn.MaxExtraSettingCount - 1 { // The allowance then fits one cost.
 		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(change)).Error)
 	}
 	change.Costs = []*wire.ShardCost{{Cost: 9}, {Index: 1, Cost: 9}}
 	requireQuotaError(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(change)).Error, "disk space")
-	require.Equal(t, map[uint32]shardSettings{0: {ExtraCost: 4}}, h.groups.byPath["/g0"].shardSettings)
+	shards := h.Read(newRequest(&wire.ListShards{Path: "/g0", Filter: wire.ListShards_ALL}), nil).GetShards().Owners
+	require.Equal(t, []uint32{5, 1}, []uint32{shards[0].Cost, shards[1].Cost})
 }
 
 func TestEveryPageOfAGroupFitsAFrame(t *testing.T) {
 	const workerCount = 1000
 	h := newHarness(t, 1)
 	requests := []*wire.Request{newGroupRequest(wire.ChangeGroup_CREATE, 0, "")}
-	for index := range maxCordonsPerGroup {
+	for index := range groups.MaxCordonsPerGroup {
 		requests = append(requests, newGroupRequest(wire.ChangeGroup_CORDON, 0, fmt.Sprintf("%0256d", index)))
 	}
-	join := &wire.JoinGroup{Path: "/g0", Name: strings.Repeat("n", 256), Host: strings.Repeat("h", 256), Value: make([]byte, 1024)}
+	join := &wire.JoinGroup{
+		Path: "/g0", Name: strings.Repeat("n", 256), Host: strings.Repeat("h", 256), Value: make([]byte, 1024),
+	}
 	for index := range wire.MaxLabelsPerWorker {
 		join.Labels = append(join.Labels, fmt.Sprintf("%0126d=v", index))
 	}
@@ -139,6 +161,7 @@ func TestEveryPageOfAGroupFitsAFrame(t *testing.T) {
 // Replicas of the previous release apply the same entry until the upgrade.
 func TestFullCellRefusesACordonInStateFormat4(t *testing.T) {
 	h := newHarnessWithFormat(t, wire.StateFormat4)
-	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""),
+		newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
 	requireQuotaError(t, h.submitRequest(newGroupRequest(wire.ChangeGroup_CORDON, 0, "w")).Error, "max_stored_bytes")
 }

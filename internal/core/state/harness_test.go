@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -25,19 +27,19 @@ type harness struct {
 
 // newHarness returns an initialized machine on an in-memory store.
 func newHarness(t require.TestingT, floor uint64) *harness {
-	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+	h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
 	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
 	return h
 }
 
-func openHarness(t require.TestingT, store kv.Store, testBounds bounds) *harness {
+func openHarness(t require.TestingT, store kv.Store, testBounds txn.Bounds) *harness {
 	machine, err := Open(store)
 	require.NoError(t, err)
-	machine.bounds = testBounds
+	machine.tx.Bounds = testBounds
 	return &harness{Machine: machine, t: t}
 }
 
-func (h *harness) reopen() { h.Machine = openHarness(h.t, h.store, h.bounds).Machine }
+func (h *harness) reopen() { h.Machine = openHarness(h.t, h.store, h.tx.Bounds).Machine }
 
 // applyLogEntries decodes bodies without copying and overwrites the encoded bytes afterwards, which
 // exposes anything that the machine or its output retains.
@@ -109,7 +111,7 @@ func (h *harness) getDigest() uint64 {
 }
 
 func (h *harness) countKeys(kind byte) (keyCount int) {
-	require.NoError(h.t, scanPrefix(h.store, []byte{kind}, func(_, _ []byte) error {
+	require.NoError(h.t, codec.ScanPrefix(h.store, []byte{kind}, func(_, _ []byte) error {
 		keyCount++
 		return nil
 	}))
@@ -119,7 +121,8 @@ func (h *harness) countKeys(kind byte) (keyCount int) {
 func newLogEntry(caller *logwire.Caller, requests ...*wire.Request) *logwire.Entry {
 	batch := &logwire.CommandBatch{GatewayNonce: testGatewayNonce}
 	for index, request := range requests {
-		batch.Commands = append(batch.Commands, &logwire.Command{Token: uint64(index), Caller: caller, Request: request})
+		batch.Commands = append(batch.Commands,
+			&logwire.Command{Token: uint64(index), Caller: caller, Request: request})
 	}
 	return &logwire.Entry{Batches: []*logwire.CommandBatch{batch}}
 }
@@ -137,11 +140,14 @@ func newRequest(operation proto.Message) *wire.Request {
 }
 
 func newPutRequest(path string, content []byte) *wire.Request {
-	return newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path, Content: content}}})
+	return newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{
+		Kind: wire.FileOperation_PUT, Path: path, Content: content,
+	}}})
 }
 
 func newDeleteRequest(path string) *wire.Request {
-	return newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: path}}})
+	return newRequest(
+		&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: path}}})
 }
 
 // formatMessage removes the random spaces that prototext inserts.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -22,7 +23,10 @@ func TestReadEventsReturnsWholeRevisions(t *testing.T) {
 		afterRevision, expectedCursor uint64
 		maxEvents                     int
 		expected                      []*wire.Event
-	}{{100, 101, 1, h.events[:2]}, {101, 103, 3, h.events[2:6]}, {102, 104, 9, h.events[4:]}, {104, 104, 1, nil}, {200, 200, 1, nil}} {
+	}{
+		{100, 101, 1, h.events[:2]}, {101, 103, 3, h.events[2:6]}, {102, 104, 9, h.events[4:]}, {104, 104, 1, nil},
+		{200, 200, 1, nil},
+	} {
 		events, cursor, err := h.ReadEvents(test.afterRevision, test.maxEvents)
 		require.NoError(t, err)
 		require.Equal(t, formatMessages(test.expected), formatMessages(events))
@@ -33,11 +37,11 @@ func TestReadEventsReturnsWholeRevisions(t *testing.T) {
 func TestWatchHistoryIsBoundedAndHasNoGap(t *testing.T) {
 	const writeCount = 200
 	h := newHarness(t, 0)
-	h.bounds.watchSegmentBytes = 500
+	h.tx.Bounds.WatchSegmentBytes = 500
 	for range writeCount {
 		h.requireSuccess(newPutRequest("/f", nil))
 	}
-	retainedCount := h.countKeys(kindWatchHistory)
+	retainedCount := h.countKeys(codec.KindWatchHistory)
 	require.InDelta(t, 45, retainedCount, 20)
 	for revision := range writeCount {
 		events, _, err := h.ReadEvents(uint64(revision), writeCount)
@@ -59,20 +63,21 @@ func TestRestoreInvalidatesWatchCursors(t *testing.T) {
 		h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
 		_, _, err := h.ReadEvents(cursor, 1)
 		require.ErrorIs(t, err, ErrCompacted)
-		require.Zero(t, h.countKeys(kindWatchHistory))
+		require.Zero(t, h.countKeys(codec.KindWatchHistory))
 	}
 }
 
 func readWholeLockHistory(h *harness, path string) []*wire.Event {
 	return collectPages(func(token string) ([]*wire.Event, string) {
-		page := h.Read(newRequest(&wire.GetLockHistory{Path: path, PageSize: 3, PageToken: token}), nil).GetLockHistory()
+		page := h.Read(newRequest(&wire.GetLockHistory{Path: path, PageSize: 3, PageToken: token}),
+			nil).GetLockHistory()
 		return page.Events, page.NextPageToken
 	})
 }
 
 func TestHotLockKeepsHistoryOfQuietLock(t *testing.T) {
 	h := newHarness(t, 0)
-	h.bounds.lockHistoryGenerationBytes = 8 << 10
+	h.tx.Bounds.LockHistoryGenerationBytes = 8 << 10
 	acquire := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/quiet", SessionId: h.openSession("worker-7")}))
 	acquire.TimeUnixUs = 312
 	h.applyLogEntries(acquire, &logwire.Entry{TimeUnixUs: 313, ClockAdvanceNs: int64(wire.DefaultSessionLease)})
@@ -81,22 +86,24 @@ func TestHotLockKeepsHistoryOfQuietLock(t *testing.T) {
 		h.cycleLock("/hot", sessionID)
 	}
 	require.Equal(t, []string{
-		`type:LOCK_RELEASED path:"/quiet" revision:2 cause:SESSION_EXPIRED sequencer:1 session_id:1 session_name:"worker-7" time_unix_us:313`,
+		`type:LOCK_RELEASED path:"/quiet" revision:2 cause:SESSION_EXPIRED sequencer:1 ` +
+			`session_id:1 session_name:"worker-7" time_unix_us:313`,
 		`type:LOCK_ACQUIRED path:"/quiet" revision:1 sequencer:1 session_id:1 session_name:"worker-7" time_unix_us:312`,
 	}, formatMessages(readWholeLockHistory(h, "/quiet")))
 	slices.Reverse(h.events)
-	require.Equal(t, formatMessages(h.events[:h.bounds.lockHistoryRingSize]), formatMessages(readWholeLockHistory(h, "/hot")))
+	require.Equal(t, formatMessages(h.events[:h.tx.Bounds.LockHistoryRingSize]),
+		formatMessages(readWholeLockHistory(h, "/hot")))
 }
 
 func TestLockHistoryOfManyPathsIsBounded(t *testing.T) {
 	h := newHarness(t, 0)
-	h.bounds.lockHistoryGenerationBytes = 1000
+	h.tx.Bounds.LockHistoryGenerationBytes = 1000
 	sessionID := h.openSession("")
 	for index := range 1000 {
 		h.cycleLock(fmt.Sprint("/jobs/", index), sessionID)
 		h.cycleLock("/regular", sessionID)
 	}
-	require.Less(t, h.countKeys(kindLockHistory), 120)
+	require.Less(t, h.countKeys(codec.KindLockHistory), 120)
 	require.Empty(t, readWholeLockHistory(h, "/jobs/0"))
 
 	// The history continues from one generation into the other without a gap.

@@ -16,7 +16,8 @@ func TestWaiterWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
 		require.Nil(t, response.Error)
 		return response
 	}
-	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "worker", Permissions: wire.PermissionLock}}))
+	h.requireSuccess(
+		newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "worker", Permissions: wire.PermissionLock}}))
 	var sessionIDs []uint64
 	for _, caller := range []*logwire.Caller{nil, {Principal: "worker"}, {Principal: "operator", Operator: true}} {
 		sessionID := submitAs(caller, newRequest(&wire.CreateSession{})).GetSession().Id

@@ -1,20 +1,19 @@
-// Package state is the deterministic state machine that every replica applies the log to: files,
-// sessions, locks, request results, histories, access rules and quotas.
-//
-// The store holds the complete state. Sessions, locks and the numbers of session results are also
-// in memory, in structures without pointers, so that the garbage collector does not scan them.
-// The stored keys and the checksum depend only on the log: not on how entries are grouped into
-// Apply calls, on when the machine was opened, or on where a record lies in memory.
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/files"
+	"github.com/rookline/lockcell/internal/core/state/groups"
+	"github.com/rookline/lockcell/internal/core/state/locks"
+	"github.com/rookline/lockcell/internal/core/state/results"
+	"github.com/rookline/lockcell/internal/core/state/sessions"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -26,7 +25,7 @@ type Entry struct {
 	// Body may be nil. Its requests have passed wire.ValidateRequest. Apply neither modifies nor
 	// retains any part of it.
 	Body *logwire.Entry
-	// EncodedBody, if not nil, takes the place of Body.
+	// EncodedBody, if not nil, replaces Body.
 	EncodedBody []byte
 	// Metadata, if not nil, replaces Position.Metadata.
 	Metadata []byte
@@ -44,7 +43,7 @@ type Output struct {
 	// completes the session's removal.
 	Results []Result
 	Events  []*wire.Event
-	// OmitsEvents says that Events is empty, because the events exceed bounds.maxOutputEventBytes.
+	// OmitsEvents says that Events is empty, because the events exceed Bounds.MaxOutputEventBytes.
 	OmitsEvents bool
 	eventBytes  int
 	// Checksums holds Position.Checksum after each entry.
@@ -63,58 +62,41 @@ type Machine struct {
 
 	// committed is replaced after each commit to the store, and newestRevision is set before it. The
 	// store's revision therefore lies between the two. They are equal while commitMutex is free.
-	commitMutex     sync.RWMutex
-	committed       atomic.Pointer[committedState]
-	newestRevision  atomic.Uint64
-	acl             atomic.Pointer[aclTable]
-	failure, damage atomic.Pointer[error]
-	newestIndex     atomic.Uint64
-	// loadedDamage is damage in a record from which Open has built the in-memory state.
-	loadedDamage atomic.Pointer[error]
+	commitMutex    sync.RWMutex
+	committed      atomic.Pointer[committedState]
+	newestRevision atomic.Uint64
+	failure        atomic.Pointer[error]
+	newestIndex    atomic.Uint64
 
 	// Only ReadEvents uses revisionGaps.
 	revisionGaps revisionGaps
-	// Only ReadTree uses these.
-	changes     changeIndex
-	pinnedViews pinnedViews
+	trees        *files.TreeReader
 
-	// mutex guards header, sessions, locks, groups and quotas. Apply holds it for one entry at a time.
+	// mutex guards tx.header and the tables. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
-	header   header
-	sessions sessionTable
-	locks    lockTable
-	groups   groupTable
-	quotas   quotaTable
+	tx       *txn.Txn
+	acl      *access.RuleTable
+	quotas   *access.QuotaTable
+	sessions *sessions.Table
+	files    *files.Table
+	locks    *locks.Table
+	groups   *groups.Table
+	results  *results.Table
 
 	// The remaining fields belong to the goroutine that calls Apply.
-	metadata   []byte
-	bounds     bounds
-	writes     writeBuffer
-	decoder    logwire.EntryDecoder
-	prefetcher prefetcher
-	results    slab[sessionResult]
-	renewals   renewalLog
-	events     eventBuffer
-	work       workCounter
-	removals   removalTable
-	resultRuns timerHeap
-	reply      reply
-	timeUnixUs int64
-	// pendingACL becomes acl at the end of the entry.
-	pendingACL *aclTable
-	// diskPressure is that of the current entry.
-	diskPressure logwire.DiskPressure
-	// secret is that of the current command.
-	secret secretDigest
-	// chunkHashes has the hashes of recently written chunks of the lock history, by the hash of their key.
-	chunkHashes map[uint64]recordHash
-	// key, value and references are scratch space.
-	key, value []byte
-	references []reference
+	decoder logwire.EntryDecoder
+	// defersLargeSteps is set in an entry without an expiry batch.
+	defersLargeSteps bool
+	// deferredRemovals is keyed by session ID.
+	deferredRemovals map[uint64]*removal
+	// releasedResults are the heldResults of the sessions that the current entry has removed.
+	releasedResults []Result
+	// renewedIDs and requesterIDs are the scratch space of prefetchSessions.
+	renewedIDs, requesterIDs []uint64
 }
 
 type committedState struct {
-	header   header
+	header   txn.Header
 	position Position
 }
 
@@ -124,9 +106,9 @@ type committedState struct {
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, 0, len(entries))}
 	for index := 0; index < len(entries) && m.getFailure() == nil; index++ {
-		m.writes.batch = m.store.NewBatch()
-		if m.applyEntry(&entries[index], gatewayNonce, &output); m.getFailure() == nil {
-			output.Checksums = append(output.Checksums, m.header.Checksum)
+		m.applyEntry(&entries[index], gatewayNonce, &output)
+		if m.getFailure() == nil {
+			output.Checksums = append(output.Checksums, m.tx.Header.Checksum)
 			m.commit()
 		}
 	}
@@ -156,62 +138,60 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if entry.Index <= m.header.Index {
-		m.recordFailure(fmt.Errorf("entry index %d does not exceed applied index %d", entry.Index, m.header.Index))
+	if entry.Index <= m.tx.Header.Index {
+		m.recordFailure(fmt.Errorf("entry index %d does not exceed applied index %d", entry.Index, m.tx.Header.Index))
 		return
 	}
 	m.newestIndex.Store(entry.Index)
-	m.header.Index, m.header.Term = entry.Index, entry.Term
-	if entry.Metadata != nil {
-		m.metadata = bytes.Clone(entry.Metadata)
-	}
+	m.tx.BeginEntry(entry.Index, entry.Term, entry.Metadata)
 	if body != nil {
 		m.applyBody(body, gatewayNonce, output)
-		m.acl.Store(m.pendingACL)
-		m.flushRenewals()
-		m.flushEventsTo(output)
+		m.acl.Publish()
+		m.sessions.FlushRenewals()
+		m.collectEvents(output)
 	}
-	m.header.updateChecksum(m.writes.takeEffectHash())
-	if m.writes.err != nil {
-		m.recordFailure(fmt.Errorf("apply entry %d: %w", entry.Index, m.writes.err))
+	if err := m.tx.EndEntry(); err != nil {
+		m.recordFailure(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 }
 
 func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Output) {
-	m.timeUnixUs, m.diskPressure = body.TimeUnixUs, body.DiskPressure
+	m.tx.TimeUnixUs, m.tx.DiskPressure = body.TimeUnixUs, body.DiskPressure
 	if body.Initialize != nil {
 		m.initialize(body.Initialize)
 	}
-	m.upgradeFormat(body.StateFormat)
+	m.tx.UpgradeFormat(body.StateFormat)
 	if body.ColdStartFloor != 0 {
-		m.raiseCounters(body.ColdStartFloor)
+		m.tx.RaiseCounters(body.ColdStartFloor)
 	}
-	if body.DropsHistories && m.hasFormat5() {
-		m.dropHistories()
+	if body.DropsHistories && m.tx.HasFormat5() {
+		m.tx.DropWatchHistory()
+		m.locks.DropHistories()
 	}
 	if body.ExtendLeases {
-		m.extendLeases(time.Duration(body.OutageMs) * time.Millisecond)
+		m.sessions.ExtendLeases(time.Duration(body.OutageMs) * time.Millisecond)
 	}
 	if body.ExtendLeases || body.ClockAdvanceNs > 0 {
-		output.StampTerm = m.header.Term
+		output.StampTerm = m.tx.Header.Term
 	}
-	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
-	m.work.done, m.work.defersLargeSteps = 0, body.DefersDueWork && m.header.Format != oldestFormatVersion
+	m.tx.Header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
+	m.tx.Work.BeginPhase()
+	m.defersLargeSteps = body.DefersDueWork && m.tx.HasFormat3()
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
 		m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
 	}
-	if m.header.Format == oldestFormatVersion {
-		m.performFormat2DueWork(commandCount)
+	if !m.tx.HasFormat3() {
+		m.performFormat2Expiries(commandCount)
 	} else {
-		m.performDueWork(commandCount, !body.DefersDueWork)
+		m.performExpiryBatch(commandCount, !body.DefersDueWork)
 	}
-	m.scanNewShards()
-	if !m.isRefusingGrowth() {
-		m.resetGrowthAllowances()
+	m.groups.ScanNewShards()
+	if !m.tx.IsRefusingGrowth() {
+		m.tx.ResetGrowthAllowances()
 	}
-	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
+	output.Results, m.releasedResults = append(output.Results, m.releasedResults...), nil
 }
 
 func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, output *Output) {
@@ -222,39 +202,52 @@ func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, 
 	for index, command := range commands {
 		if index == prefetchedCount {
 			prefetchedCount += m.prefetchSessions(commands[index:])
-			m.prefetchLocks(commands[index:prefetchedCount])
+			m.locks.Prefetch(commands[index:prefetchedCount])
 		}
-		m.applyCommand(command.Request, command.Caller)
+		m.tx.BeginCommand(command.Request)
+		m.results.ApplyRequest(command.Request, command.Caller)
 		if needsResults {
-			response, err := m.reply.newResponse()
+			response, err := m.tx.Reply.NewResponse()
 			if err != nil { // The request is a repeat, so the entry's effects do not depend on its stored result.
 				m.RecordDamage(err)
-				response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "the stored result of the request is damaged")
+				response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+					"the stored result of the request is damaged")
 			}
-			if result := (Result{Token: command.Token, Response: response}); !m.holdResult(command.Request, result) {
+			result := Result{Token: command.Token, Response: response}
+			isHeld := m.holdResult(command.Request, result)
+			if !isHeld {
 				output.Results = append(output.Results, result)
 			}
 		}
 	}
 }
 
+// collectEvents bounds the events of output, because a replica that catches up can apply thousands of expiry batches
+// in one call.
+func (m *Machine) collectEvents(output *Output) {
+	output.eventBytes += m.tx.GetEventBytes()
+	output.Events = m.tx.FlushEvents(output.Events)
+	if output.eventBytes > m.tx.Bounds.MaxOutputEventBytes {
+		output.Events, output.OmitsEvents = nil, true
+	}
+}
+
 func (m *Machine) commit() {
-	batch := m.writes.batch
-	m.value = writeRoot(m.writes.beginWrite(), m.value, &m.header, m.metadata, &m.writes.digest)
+	batch := m.tx.PrepareCommit()
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
-	m.newestRevision.Store(m.header.Revision)
-	if err := batch.Commit(m.header.Index); err != nil {
-		m.recordFailure(fmt.Errorf("commit entry %d: %w", m.header.Index, err))
+	m.newestRevision.Store(m.tx.Header.Revision)
+	if err := batch.Commit(m.tx.Header.Index); err != nil {
+		m.recordFailure(fmt.Errorf("commit entry %d: %w", m.tx.Header.Index, err))
 		return
 	}
 	m.publishPosition()
 }
 
 func (m *Machine) publishPosition() {
-	position := m.header.getPosition(m.metadata)
-	position.HasDueWork = m.hasDueWork()
-	m.committed.Store(&committedState{header: m.header, position: position})
+	committed := &committedState{header: m.tx.Header, position: m.tx.GetPosition()}
+	committed.position.HasDueWork = m.hasDueExpiry()
+	m.committed.Store(committed)
 }
 
 func (m *Machine) recordFailure(err error) { m.failure.CompareAndSwap(nil, &err) }

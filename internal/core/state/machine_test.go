@@ -12,6 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/locks"
+	"github.com/rookline/lockcell/internal/core/state/results"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -41,15 +45,18 @@ func TestCountersCrossIntegerBoundaries(t *testing.T) {
 
 func TestPositionIsStoredWithState(t *testing.T) {
 	store := kv.NewMemoryStore()
-	h := openHarness(t, store, defaultBounds)
-	require.Equal(t, Position{Format: oldestFormatVersion}, h.Position())
+	h := openHarness(t, store, txn.DefaultBounds)
+	require.Equal(t, Position{Format: txn.OldestFormatVersion}, h.Position())
 	output, err := h.Apply([]Entry{
 		{Index: 1, Term: 1, Metadata: []byte("members")},
 		{Index: 2, Term: 3, Body: newLogEntry(nil, newPutRequest("/f", nil))},
 	}, testGatewayNonce+1)
 	require.NoError(t, err)
 	require.Empty(t, output.Results, "the batch belongs to another gateway")
-	expected := Position{Index: 2, Term: 3, Format: oldestFormatVersion, Metadata: []byte("members"), Revision: 1, Checksum: output.Checksums[1]}
+	expected := Position{
+		Index: 2, Term: 3, Format: txn.OldestFormatVersion, Metadata: []byte("members"), Revision: 1,
+		Checksum: output.Checksums[1],
+	}
 	require.Equal(t, expected, output.Position)
 
 	store.Flush()
@@ -92,11 +99,13 @@ func TestOpenRejectsDamagedRecords(t *testing.T) {
 		key, value []byte
 		expected   error
 	}{
-		"newer format":      {headerKey, []byte{FormatVersion + 1}, ErrUnsupportedFormat},
-		"truncated header":  {headerKey, []byte{FormatVersion, 0}, kv.ErrCorrupt},
-		"truncated session": {buildNumberKey(nil, kindSession, sessionID), []byte{1}, kv.ErrCorrupt},
-		"absent session":    {buildNumberKey(nil, kindSessionResult, sessionID+1, 1), []byte{1, 1}, kv.ErrCorrupt},
-		"uncounted claim":   {buildLockKey(nil, []byte("/l"), 1), []byte{1, 1, 1, 1, 1, byte(sessionID)}, kv.ErrCorrupt},
+		"newer format":      {txn.HeaderKey, []byte{FormatVersion + 1}, ErrUnsupportedFormat},
+		"truncated header":  {txn.HeaderKey, []byte{FormatVersion, 0}, kv.ErrCorrupt},
+		"truncated session": {codec.BuildNumberKey(nil, codec.KindSession, sessionID), []byte{1}, kv.ErrCorrupt},
+		"absent session": {codec.BuildNumberKey(nil, codec.KindSessionResult, sessionID+1, 1), []byte{1, 1},
+			kv.ErrCorrupt},
+		"uncounted claim": {locks.BuildLockKey(nil, []byte("/l"), 1), []byte{1, 1, 1, 1, 1, byte(sessionID)},
+			kv.ErrCorrupt},
 	} {
 		store := h.store.(*kv.MemoryStore).Clone()
 		overwriteKey(t, store, test.key, test.value)
@@ -106,12 +115,12 @@ func TestOpenRejectsDamagedRecords(t *testing.T) {
 }
 
 func TestDamagedFileIsReportedAndCanBeOverwritten(t *testing.T) {
-	for _, kind := range []byte{kindFileContent, kindFileInfo} {
+	for _, kind := range []byte{codec.KindFileContent, codec.KindFileInfo} {
 		h, intact, put := newHarness(t, 0), newHarness(t, 0), newPutRequest("/f", []byte("content"))
-		get := newRequest(&wire.GetFile{Path: "/f", MetadataOnly: kind == kindFileInfo})
+		get := newRequest(&wire.GetFile{Path: "/f", MetadataOnly: kind == codec.KindFileInfo})
 		h.requireSuccess(put)
 		intact.requireSuccess(put)
-		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), []byte{0})
+		overwriteKey(t, h.store, codec.BuildPathKey(nil, kind, "/f"), []byte{0})
 		h.reopen()
 		require.Equal(t, wire.Code_UNAVAILABLE, h.Read(get, nil).Error.GetCode())
 		require.ErrorIs(t, h.Damage(), kv.ErrCorrupt)
@@ -125,8 +134,8 @@ func TestDamagedFileIsReportedAndCanBeOverwritten(t *testing.T) {
 func TestUndecodableRecordStopsApply(t *testing.T) {
 	h := newHarness(t, 0)
 	h.requireSuccess(newPutRequest("/f", []byte("content")))
-	for _, kind := range []byte{kindFileContent, kindFileInfo} {
-		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), []byte{0})
+	for _, kind := range []byte{codec.KindFileContent, codec.KindFileInfo} {
+		overwriteKey(t, h.store, codec.BuildPathKey(nil, kind, "/f"), []byte{0})
 	}
 	h.reopen()
 	_, err := h.Apply([]Entry{{Index: 3, Body: newLogEntry(nil, newDeleteRequest("/f"))}}, testGatewayNonce)
@@ -144,7 +153,8 @@ func TestConcurrentReadsHaveExactRevisions(t *testing.T) {
 	defer readers.Wait()
 	defer isDone.Store(true)
 	for _, request := range []*wire.Request{
-		newRequest(&wire.GetFile{Path: "/f"}), newRequest(&wire.GetFile{Path: "/f", CachedRevision: 1}), newRequest(&wire.ListDirectory{Path: "/"}),
+		newRequest(&wire.GetFile{Path: "/f"}), newRequest(&wire.GetFile{Path: "/f", CachedRevision: 1}),
+		newRequest(&wire.ListDirectory{Path: "/"}),
 	} {
 		readers.Go(func() {
 			for !isDone.Load() && !t.Failed() {
@@ -167,13 +177,14 @@ func TestExpiryWorkIsBoundedPerEntry(t *testing.T) {
 	h := newHarness(t, 0)
 	populateFleet(h, 3000)
 	h.advanceClock(wire.DefaultSessionLease)
-	require.Greater(t, h.Usage().SessionCount, uint64(3000-defaultBounds.maxExpiryWorkPerEntry))
+	require.Greater(t, h.Usage().SessionCount, uint64(3000-txn.DefaultBounds.MaxExpiryWorkPerEntry))
 	h.events = nil
 
 	// A session that awaits removal is dead, and no extension or renewal revives it.
 	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 	h.reopen()
-	require.Equal(t, []uint64{3000}, h.requireSuccess(newRequest(&wire.RenewSessions{SessionIds: []uint64{3000}})).GetRenew().EndedSessionIds)
+	require.Equal(t, []uint64{3000},
+		h.requireSuccess(newRequest(&wire.RenewSessions{SessionIds: []uint64{3000}})).GetRenew().EndedSessionIds)
 	require.True(t, h.Position().HasDueWork)
 	for h.Position().HasDueWork {
 		h.advanceClock(0)
@@ -186,7 +197,7 @@ func TestExpiryWorkIsBoundedPerEntry(t *testing.T) {
 
 func TestSessionResultsAreBounded(t *testing.T) {
 	h := newHarness(t, 0)
-	h.bounds.maxResultsPerSession = 100
+	h.tx.Bounds.MaxResultsPerSession = 100
 	sessionID := h.openSession("")
 	submit := func(number, lowestOutstanding uint64) wire.Code {
 		request := newPutRequest("/f", nil)
@@ -201,7 +212,7 @@ func TestSessionResultsAreBounded(t *testing.T) {
 	for number := uint64(102); number < 300; number++ {
 		require.Zero(t, submit(number, number))
 	}
-	require.Equal(t, spareResultSlots, h.countKeys(kindSessionResult))
+	require.Equal(t, results.SpareResultSlots, h.countKeys(codec.KindSessionResult))
 	require.EqualValues(t, 299, h.Position().Revision)
 }
 
@@ -218,7 +229,7 @@ func TestSessionsAndLocksHoldFewPointers(t *testing.T) {
 	populateFleet(h, sessionCount)
 	runtime.GC() // Pools are emptied by the second collection.
 	liveBefore, scannableBefore := readHeapBytes()
-	reopened := openHarness(t, h.store, defaultBounds)
+	reopened := openHarness(t, h.store, txn.DefaultBounds)
 	live, scannable := readHeapBytes()
 	runtime.KeepAlive([]*harness{h, reopened})
 	require.Less(t, (live-liveBefore)/sessionCount, int64(600))

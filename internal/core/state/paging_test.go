@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -30,7 +32,8 @@ func TestPagedListingsMatchSortedPaths(t *testing.T) {
 		directory, pageSize := drawValue(t, "directory", "/", "/a", "/a/é"), drawValue[uint32](t, "page size", 1, 3, 0)
 		var expectedNames, expectedLocks, actualNames, actualLocks, sessionNames []string
 		for _, path := range paths {
-			h.requireSuccess(newPutRequest(path, nil), newRequest(&wire.Acquire{Path: path, SessionId: h.openSession(path)}))
+			h.requireSuccess(newPutRequest(path, nil),
+				newRequest(&wire.Acquire{Path: path, SessionId: h.openSession(path)}))
 			relative, isBelow := strings.CutPrefix(path, strings.TrimSuffix(directory, "/")+"/")
 			if isBelow {
 				expectedNames = slices.Compact(append(expectedNames, strings.SplitAfter(relative, "/")[0]))
@@ -40,14 +43,16 @@ func TestPagedListingsMatchSortedPaths(t *testing.T) {
 			}
 		}
 		for _, entry := range collectPages(func(token string) ([]*wire.DirectoryEntry, string) {
-			page := h.Read(newRequest(&wire.ListDirectory{Path: directory, PageSize: pageSize, PageToken: token}), nil).GetDirectory()
-			require.LessOrEqual(t, len(page.Entries), getPageSize(pageSize))
+			page := h.Read(newRequest(&wire.ListDirectory{Path: directory, PageSize: pageSize, PageToken: token}),
+				nil).GetDirectory()
+			require.LessOrEqual(t, len(page.Entries), codec.GetPageSize(pageSize))
 			return page.Entries, page.NextPageToken
 		}) {
-			actualNames = append(actualNames, entry.Name+"/"[:encodeBool(entry.IsDirectory)])
+			actualNames = append(actualNames, entry.Name+"/"[:codec.EncodeBool(entry.IsDirectory)])
 		}
 		for _, info := range collectPages(func(token string) ([]*wire.LockInfo, string) {
-			page := h.Read(newRequest(&wire.ListLocks{Path: directory, PageSize: pageSize, PageToken: token}), nil).GetLocks()
+			page := h.Read(newRequest(&wire.ListLocks{Path: directory, PageSize: pageSize, PageToken: token}),
+				nil).GetLocks()
 			return page.Locks, page.NextPageToken
 		}) {
 			require.Equal(t, info.Path, info.Holders[0].SessionName)
@@ -84,7 +89,10 @@ func TestLargestResponsesFitOneFrame(t *testing.T) {
 		if index%5000 == 0 {
 			mode = wire.LockMode_EXCLUSIVE
 		}
-		h.requireSuccess(newRequest(&wire.Acquire{Path: path, SessionId: h.openSession(name), Mode: mode, Wait: true, Value: make([]byte, wire.MaxLockValueBytes)}))
+		h.requireSuccess(newRequest(&wire.Acquire{
+			Path: path, SessionId: h.openSession(name), Mode: mode, Wait: true,
+			Value: make([]byte, wire.MaxLockValueBytes),
+		}))
 	}
 	cursor, eventCount := h.Position().Revision, 0
 	h.requireSuccess(newRequest(&wire.CloseSession{SessionId: 1}))
@@ -97,7 +105,8 @@ func TestLargestResponsesFitOneFrame(t *testing.T) {
 	}
 	require.Equal(t, 5000, eventCount)
 	require.Less(t, h.Read(newRequest(&wire.GetLock{Path: path}), nil).SizeVT(), wire.MaxClientFrameBytes)
-	require.Less(t, h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).SizeVT(), wire.MaxClientFrameBytes-maxLockPageBytes)
+	require.Less(t, h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).SizeVT(),
+		wire.MaxClientFrameBytes-locks.MaxLockPageBytes)
 }
 
 func TestLockListingSkipsTheClaimsThatItDoesNotShow(t *testing.T) {
@@ -111,7 +120,8 @@ func TestLockListingSkipsTheClaimsThatItDoesNotShow(t *testing.T) {
 		for _, path := range []string{"/a", "/b"} {
 			h.submitRequest(newRequest(&wire.Acquire{Path: path, SessionId: 1}))
 			expected.Locks = append(expected.Locks, h.Read(newRequest(&wire.GetLock{Path: path}), nil).GetLock())
-			require.Equal(t, formatMessage(expected), formatMessage(h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).GetLocks()))
+			require.Equal(t, formatMessage(expected),
+				formatMessage(h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).GetLocks()))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ func TestPathQuotaEqualsTheSumOfItsFiles(t *testing.T) {
 	filePaths := rapid.StringMatching(`/(a|a-|ab|a/b)(/[a-f])?`)
 	rapid.Check(t, func(t *rapid.T) {
 		running, reopened := newHarness(t, 0), newHarness(t, 0)
-		running.bounds.maxWorkPerStep, reopened.bounds.maxWorkPerStep = 1, 1
+		running.tx.Bounds.MaxWorkPerStep, reopened.tx.Bounds.MaxWorkPerStep = 1, 1
 		var sessionID uint64
 		for range rapid.IntRange(20, 60).Draw(t, "entry count") {
 			var request *wire.Request
@@ -39,16 +40,18 @@ func TestPathQuotaEqualsTheSumOfItsFiles(t *testing.T) {
 			entry := newLogEntry(nil, request)
 			entry.ClockAdvanceNs, entry.DefersDueWork = int64(time.Second), rapid.Bool().Draw(t, "defers")
 			reopened.reopen()
-			require.Equal(t, formatMessages(running.applyLogEntry(entry)), formatMessages(reopened.applyLogEntry(entry)))
+			require.Equal(t, formatMessages(running.applyLogEntry(entry)),
+				formatMessages(reopened.applyLogEntry(entry)))
 			require.Equal(t, running.getDigest(), reopened.getDigest())
 		}
 		running.completeDueWork()
-		files := running.Read(newRequest(&wire.ListDirectory{Path: "/", Recursive: true}), nil).GetDirectory().GetEntries()
+		entries := running.Read(newRequest(&wire.ListDirectory{Path: "/", Recursive: true}),
+			nil).GetDirectory().GetEntries()
 		for _, q := range running.DescribeQuotas() {
 			var expectedBytes uint64
-			for _, file := range files {
+			for _, file := range entries {
 				if path := "/" + file.Name; strings.HasPrefix(path+"/", q.Path+"/") {
-					expectedBytes += getChargedFileBytes(path, file.Info.Size)
+					expectedBytes += files.GetChargedBytes(path, file.Info.Size)
 				}
 			}
 			require.False(t, q.Counting)

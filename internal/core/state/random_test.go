@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -20,8 +22,9 @@ func TestMachineMatchesReferenceModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		floor := drawFloor(t)
 		h, model := newHarness(t, floor), newReferenceModel(floor)
-		if model.expiresOnePerEntry = rapid.Bool().Draw(t, "one expiry per entry"); model.expiresOnePerEntry {
-			h.bounds.maxExpiryWorkPerEntry = 1
+		model.expiresOnePerEntry = rapid.Bool().Draw(t, "one expiry per entry")
+		if model.expiresOnePerEntry {
+			h.tx.Bounds.MaxExpiryWorkPerEntry = 1
 		}
 		generator := logGenerator{t: t, model: model}
 		for range drawValue(t, "entry count", 5, 30, 60) {
@@ -64,7 +67,8 @@ func requireEqualLocks(t *rapid.T, model *referenceModel, h *harness) {
 	expected := new(wire.LockList)
 	for _, path := range generatedLockPaths {
 		info := model.describeLock(path)
-		require.Equal(t, formatMessage(info), formatMessage(h.Read(newRequest(&wire.GetLock{Path: path}), nil).GetLock()))
+		require.Equal(t, formatMessage(info),
+			formatMessage(h.Read(newRequest(&wire.GetLock{Path: path}), nil).GetLock()))
 		if len(model.getClaims(path)) > 0 || model.delays[path] != nil {
 			expected.Locks = append(expected.Locks, info)
 		}
@@ -73,16 +77,18 @@ func requireEqualLocks(t *rapid.T, model *referenceModel, h *harness) {
 			require.Equal(t, model.isCurrentGrant(path, sequencer), response.Error == nil)
 		}
 	}
-	require.Equal(t, formatMessage(expected), formatMessage(h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).GetLocks()))
+	require.Equal(t, formatMessage(expected),
+		formatMessage(h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).GetLocks()))
 	require.EqualValues(t, len(model.claims), h.Usage().LockClaimCount)
 	require.EqualValues(t, len(model.sessions), h.Usage().SessionCount)
 }
 
 // smallBounds makes a short log reach every limit, split revisions and drop history.
-var smallBounds = bounds{
-	maxExpiryWorkPerEntry: 3, maxWorkPerStep: 5, maxClaimsPerSession: 2, maxEphemeralFilesPerSession: 2, maxResultsPerSession: 3,
-	maxRevisionEventBytes: 300, watchSegmentBytes: 1000, lockHistoryGenerationBytes: 300, lockHistoryRingSize: 4,
-	maxOutputEventBytes: defaultBounds.maxOutputEventBytes, answersClosesAtOnce: true,
+var smallBounds = txn.Bounds{
+	MaxExpiryWorkPerEntry: 3, MaxWorkPerStep: 5, MaxClaimsPerSession: 2, MaxEphemeralFilesPerSession: 2,
+	MaxResultsPerSession:  3,
+	MaxRevisionEventBytes: 300, WatchSegmentBytes: 1000, LockHistoryGenerationBytes: 300, LockHistoryRingSize: 4,
+	MaxOutputEventBytes: txn.DefaultBounds.MaxOutputEventBytes, AnswersClosesAtOnce: true,
 }
 
 // TestStateDependsOnlyOnLog applies one log entry by entry, and again in random groups with reopening.
@@ -90,8 +96,8 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		floor := drawFloor(t)
 		single, grouped := newHarness(t, floor), newHarness(t, floor)
-		single.bounds = drawValue(t, "bounds", smallBounds, defaultBounds)
-		grouped.bounds = single.bounds
+		single.tx.Bounds = drawValue(t, "bounds", smallBounds, txn.DefaultBounds)
+		grouped.tx.Bounds = single.tx.Bounds
 		generator := logGenerator{t: t, model: newReferenceModel(floor), defersDueWork: true}
 		for range drawValue(t, "group count", 2, 10, 20) {
 			var entries []*logwire.Entry
@@ -131,16 +137,16 @@ func requireNothingLeaks(t *rapid.T, h *harness) {
 		h.advanceClock(time.Minute)
 	}
 	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
-	require.Equal(t, 1, h.countKeys(kindExtension))
+	require.Equal(t, 1, h.countKeys(codec.KindExtension))
 	for kind := byte('a'); kind <= 'z'; kind++ {
-		if !slices.Contains([]byte{kindHeader, kindDigest, kindWatchHistory, kindLockHistory, kindExtension}, kind) {
+		if !slices.Contains([]byte{
+			codec.KindHeader, codec.KindDigest, codec.KindWatchHistory, codec.KindLockHistory, codec.KindExtension,
+		}, kind) {
 			require.Zero(t, h.countKeys(kind), "keys of kind %c", kind)
 		}
 	}
 	require.Zero(t, h.Usage().StoredBytes)
-	require.Len(t, h.sessions.free, int(h.sessions.newest))
-	require.Len(t, h.results.free, int(h.results.newest))
-	require.Len(t, h.locks.free, int(h.locks.newest))
-	require.Len(t, h.locks.claims.free, int(h.locks.claims.newest))
-	require.Zero(t, len(h.locks.byPathHash)+len(h.locks.claimByOwner)+len(h.locks.sharedHolders)+len(h.sessions.timers))
+	require.True(t, h.sessions.IsEmpty())
+	require.True(t, h.results.IsEmpty())
+	require.True(t, h.locks.IsEmpty())
 }

@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/rookline/lockcell/internal/core/state/files"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
+
+// Usage returns the quotas and their use as of Position.
+func (m *Machine) Usage() *wire.Usage { return m.committed.Load().header.GetUsage() }
 
 // Read answers a validated request of wire.ClassRead from the local state. The response shows the
 // state at exactly its Revision, which is at least that of any earlier Position.
@@ -36,23 +41,25 @@ func (m *Machine) ReadBetweenEntries(mayWait bool, run func(ReadFunc)) bool {
 
 func (m *Machine) read(r *wire.Request, caller *logwire.Caller, holdsMutex bool) *wire.Response {
 	for {
-		acl := m.acl.Load()
-		if denial := acl.authorize(r, caller); denial != nil {
+		acl := m.acl.GetCurrent()
+		if denial := acl.Authorize(r, caller); denial != nil {
 			return &wire.Response{Error: denial, Revision: m.Position().Revision}
 		}
 		response, err := m.dispatchRead(r, caller, holdsMutex)
 		m.RecordDamage(err)
-		if err = cmp.Or(err, m.getFailure()); err != nil {
+		err = cmp.Or(err, m.getFailure())
+		if err != nil {
 			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica cannot read its state: %v", err)
 		}
 		// The response may hold data that was written after the permission was removed.
-		if caller == nil || m.acl.Load() == acl {
+		if caller == nil || m.acl.GetCurrent() == acl {
 			return response
 		}
 	}
 }
 
-// readsLoadedRecords reports whether r shows locks, sessions, groups or rules, whose records have no checksum of their own.
+// readsLoadedRecords reports whether r shows locks, sessions, groups or rules, whose records have no checksum of their
+// own.
 func readsLoadedRecords(r *wire.Request) bool {
 	switch r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_ListLocks,
@@ -65,33 +72,35 @@ func readsLoadedRecords(r *wire.Request) bool {
 }
 
 func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMutex bool) (*wire.Response, error) {
-	if damage := m.loadedDamage.Load(); damage != nil && readsLoadedRecords(r) {
-		return nil, *damage
+	if err := m.tx.Corruption.GetLoaded(); err != nil && readsLoadedRecords(r) {
+		return nil, err
 	}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_GetFile:
 		return m.getFile(operation.GetFile)
 	case *wire.Request_GetFiles:
-		return answerFromView(m, operation.GetFiles, readFiles)
+		return answerFromView(m, operation.GetFiles, files.ReadFiles)
 	case *wire.Request_ReadTree:
-		return m.readTree(operation.ReadTree, caller)
+		return m.trees.ReadTree(operation.ReadTree, caller)
 	case *wire.Request_ListDirectory:
-		return answerFromView(m, operation.ListDirectory, listDirectory)
+		return answerFromView(m, operation.ListDirectory, files.ListDirectory)
 	case *wire.Request_ListLocks:
 		return answerFromView(m, operation.ListLocks, m.listLocks)
 	case *wire.Request_GetLockHistory:
-		return answerFromView(m, operation.GetLockHistory, m.readLockHistory)
+		return answerFromView(m, operation.GetLockHistory, m.locks.ReadHistory)
 	case *wire.Request_ListSessions:
 		return m.listSessions(operation.ListSessions, caller)
 	case *wire.Request_GetSession:
 		return m.getSession(operation.GetSession.SessionId, caller)
 	case *wire.Request_ListAcls:
-		return &wire.Response{Revision: m.Position().Revision, Result: &wire.Response_Acls{Acls: m.acl.Load().listRules(caller)}}, nil
+		return &wire.Response{
+			Revision: m.Position().Revision, Result: &wire.Response_Acls{Acls: m.acl.GetCurrent().ListRules(caller)},
+		}, nil
 	case *wire.Request_ListQuotas:
 		return m.listQuotas(caller), nil
 	case *wire.Request_GetUsage:
 		h := &m.committed.Load().header
-		return &wire.Response{Revision: h.Revision, Result: &wire.Response_Usage{Usage: h.getUsage()}}, nil
+		return &wire.Response{Revision: h.Revision, Result: &wire.Response_Usage{Usage: h.GetUsage()}}, nil
 	default:
 		if !holdsMutex {
 			m.mutex.RLock()
@@ -103,27 +112,28 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMut
 
 // answerFromMemory requires m.mutex.
 func (m *Machine) answerFromMemory(r *wire.Request, caller *logwire.Caller) *wire.Response {
-	response := &wire.Response{Revision: m.header.Revision}
+	response := &wire.Response{Revision: m.tx.Header.Revision}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer:
-		_, response.Error = m.findGrant(operation.CheckSequencer.Path, operation.CheckSequencer.Sequencer)
+		response.Error = m.locks.CheckSequencer(operation.CheckSequencer.Path, operation.CheckSequencer.Sequencer)
 	case *wire.Request_GetLock:
-		response.Result = &wire.Response_Lock{Lock: m.describeLock(operation.GetLock.Path)}
+		response.Result = &wire.Response_Lock{Lock: m.locks.DescribeLock(operation.GetLock.Path)}
 	case *wire.Request_WaitLock:
 		var sequencer uint64
-		if sequencer, response.Error = m.getClaimSequencer(operation.WaitLock, caller); response.Error == nil {
+		sequencer, response.Error = m.locks.GetClaimSequencer(operation.WaitLock, caller)
+		if response.Error == nil {
 			response.Result = &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: sequencer}}
 		}
 	default:
-		response.Error = m.answerGroupRead(r, caller, response)
+		response.Error = m.groups.AnswerRead(r, caller, response)
 	}
 	return response
 }
 
 // readView calls read with an immutable state and its header. It does not block Apply.
-func (m *Machine) readView(read func(view kv.Reader, h *header) error) error {
+func (m *Machine) readView(read func(view kv.Reader, h *txn.Header) error) error {
 	view := m.store.NewView()
-	h, _, err := readHeader(view)
+	h, _, err := txn.ReadHeader(view)
 	if err == nil {
 		err = read(view, &h)
 	}
@@ -131,10 +141,11 @@ func (m *Machine) readView(read func(view kv.Reader, h *header) error) error {
 }
 
 func answerFromView[Request any](
-	m *Machine, request Request, answer func(kv.Reader, *header, Request) (*wire.Response, error),
+	m *Machine, request Request, answer func(kv.Reader, *txn.Header, Request) (*wire.Response, error),
 ) (response *wire.Response, err error) {
-	err = m.readView(func(view kv.Reader, h *header) (err error) {
-		if response, err = answer(view, h, request); err == nil {
+	err = m.readView(func(view kv.Reader, h *txn.Header) (err error) {
+		response, err = answer(view, h, request)
+		if err == nil {
 			response.Revision = h.Revision
 		}
 		return err
@@ -142,8 +153,13 @@ func answerFromView[Request any](
 	return response, err
 }
 
-func getPageSize(requested uint32) int { return cmp.Or(int(requested), wire.DefaultPageSize) }
+// HasManyClaims reports whether the lock at path has over claimCount holders and waiters.
+func (m *Machine) HasManyClaims(path string, claimCount int) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.locks.HasManyClaims(path, claimCount)
+}
 
-func newInvalidTokenResponse(token string) *wire.Response {
-	return wire.NewErrorResponse(wire.Code_INVALID_ARGUMENT, "page_token %q was not returned by this listing", token)
+func (m *Machine) listLocks(view kv.Reader, h *txn.Header, request *wire.ListLocks) (*wire.Response, error) {
+	return m.locks.ListLocks(view, h, request, m.mutex.RLocker())
 }

@@ -1,13 +1,10 @@
 package state
 
 import (
-	"bytes"
-	"errors"
-	"strings"
-	"sync"
+	"time"
 
+	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // maxLookupsWithoutView bounds the attempts of getFile before it pays for a view.
@@ -19,9 +16,9 @@ const maxLookupsWithoutView = 4
 func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
 	revision := m.committed.Load().header.Revision
 	for range maxLookupsWithoutView {
-		response, err := readFile(m.store, nil, request)
+		response, err := files.ReadFile(m.store, nil, request)
 		if err != nil {
-			break // A commit between two lookups looks like damage too.
+			break // A commit between two lookups looks like corruption too.
 		}
 		if response.Error == nil || m.newestRevision.Load() == revision {
 			response.Revision = max(revision, response.GetFile().GetInfo().GetModifyRevision())
@@ -31,133 +28,16 @@ func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
 		revision = m.committed.Load().header.Revision
 		m.commitMutex.RUnlock()
 	}
-	return answerFromView(m, request, readFile)
+	return answerFromView(m, request, files.ReadFile)
 }
 
-// fileResponse holds the messages of a response to GetFile in one allocation.
-type fileResponse struct {
-	response wire.Response
-	result   wire.Response_File
-	file     wire.File
-	info     wire.FileInfo
+// ExpirePinnedViews releases the views of abandoned copies. elapsed is the time since the previous call.
+func (m *Machine) ExpirePinnedViews(elapsed time.Duration) {
+	m.RecordDamage(m.trees.ExpireViews(elapsed))
 }
 
-// fileLookup is the reusable state of readFile.
-type fileLookup struct {
-	key []byte
-	// stored and other are from the file's two records, or zero for an absent one.
-	stored, other fileInfo
-	content       []byte
-	// visitValue and visitOtherValue are decodeRecord and decodeOtherRecord, bound once.
-	visitValue, visitOtherValue func([]byte) error
-}
+// ReleasePinnedViews releases all pinned views. Their copies continue on later ones.
+func (m *Machine) ReleasePinnedViews() { m.RecordDamage(m.trees.ReleaseViews()) }
 
-var spareFileLookups = sync.Pool{New: func() any {
-	lookup := new(fileLookup)
-	lookup.visitValue, lookup.visitOtherValue = lookup.decodeRecord, lookup.decodeOtherRecord
-	return lookup
-}}
-
-// readFile allocates only the response and the content, if the file exists.
-func readFile(reader kv.Reader, _ *header, request *wire.GetFile) (*wire.Response, error) {
-	lookup := spareFileLookups.Get().(*fileLookup)
-	defer spareFileLookups.Put(lookup)
-	lookup.key, lookup.content = buildPathKey(lookup.key, kindFileInfo, request.Path), nil
-	needsContent, isNotModified := true, false
-	var err error
-	if request.MetadataOnly || request.CachedRevision != 0 {
-		err = lookup.readRecord(reader, kindFileInfo)
-		isNotModified = lookup.stored.modifyRevision == request.CachedRevision
-		needsContent = lookup.stored.exists() && !request.MetadataOnly && !isNotModified
-	}
-	if needsContent && err == nil {
-		err = lookup.readRecord(reader, kindFileContent)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if !lookup.stored.exists() {
-		return &wire.Response{Error: newFileNotFoundError(request.Path)}, nil
-	}
-	r := new(fileResponse)
-	r.response.Result, r.result.File = &r.result, &r.file
-	r.file.Info, r.file.Content, r.file.NotModified = lookup.stored.copyTo(&r.info), lookup.content, isNotModified
-	return &r.response, nil
-}
-
-// readRecord compares the record of kind with the file's other one, because no checksum shows a lost or outdated record.
-func (r *fileLookup) readRecord(reader kv.Reader, kind byte) error {
-	r.key[0], r.stored = kind, fileInfo{}
-	if _, err := reader.Get(r.key, r.visitValue); err != nil {
-		return err
-	}
-	r.key[0], r.other = getOtherFileKind(kind), fileInfo{}
-	_, err := reader.Get(r.key, r.visitOtherValue)
-	if err == nil && r.other != r.stored {
-		return newFileMismatchError(r.key, "its two records differ, or one is absent")
-	}
-	return err
-}
-
-func (r *fileLookup) decodeRecord(value []byte) error {
-	record, err := decodeFileRecord(r.key, value)
-	if r.stored = record.info; r.key[0] == kindFileContent {
-		r.content = bytes.Clone(record.content)
-	}
-	return err
-}
-
-func (r *fileLookup) decodeOtherRecord(value []byte) error {
-	var err error
-	if r.other, _, err = decodeFileInfo(value); err != nil {
-		return newDamagedFileError(r.key, "a record is truncated")
-	}
-	return nil
-}
-
-// listDirectory returns entries in the byte order of their names, in which a directory's name counts
-// with a trailing "/". The page token is the name, in that form, at which the next page starts.
-func listDirectory(view kv.Reader, _ *header, request *wire.ListDirectory) (_ *wire.Response, err error) {
-	prefix := append(buildPathKey(nil, kindFileInfo, strings.TrimSuffix(request.Path, "/")), '/')
-	iterator, err := newFileIterator(view, append(bytes.Clone(prefix), request.PageToken...), getPrefixEnd(prefix))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-
-	page := new(wire.Directory)
-	for isValid := iterator.First(); isValid; {
-		name := iterator.Key()[len(prefix):]
-		slash := bytes.IndexByte(name, '/')
-		isDirectory := slash >= 0 && !request.Recursive
-		if isDirectory {
-			name = name[:slash+1]
-		}
-		if len(page.Entries) == getPageSize(request.PageSize) {
-			page.NextPageToken = string(name)
-			break
-		}
-		// The first file of a directory is verified too, since its key supplies the directory's name.
-		info, err := readListedFileInfo(iterator)
-		if err != nil {
-			return nil, err
-		}
-		if isDirectory {
-			page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name[:slash]), IsDirectory: true})
-			isValid = iterator.SeekGE(getPrefixEnd(iterator.Key()[:len(prefix)+len(name)]))
-			continue
-		}
-		page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name), Info: info})
-		isValid = iterator.Next()
-	}
-	return &wire.Response{Result: &wire.Response_Directory{Directory: page}}, nil
-}
-
-func readListedFileInfo(iterator *fileIterator) (*wire.FileInfo, error) {
-	value, err := iterator.Value()
-	if err != nil {
-		return nil, err
-	}
-	record, err := decodeFileRecord(iterator.Key(), value)
-	return record.info.copyTo(new(wire.FileInfo)), err
-}
+// ClosePinnedViews releases all pinned views and prevents new ones, since a view keeps a closed store in memory.
+func (m *Machine) ClosePinnedViews() { m.RecordDamage(m.trees.CloseViews()) }

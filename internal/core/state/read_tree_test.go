@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -31,11 +32,13 @@ func (c *treeCopy) applyUpdate(h *harness) *wire.TreeUpdate {
 	require.Nil(h.t, response.Error)
 	require.Less(h.t, response.SizeVT(), wire.MaxClientFrameBytes*3/4)
 	update := response.GetTree()
-	if c.cursor = update.Cursor; update.ClearsCopy {
+	c.cursor = update.Cursor
+	if update.ClearsCopy {
 		c.files = map[string]uint64{}
 	}
 	for _, entry := range update.Files {
-		if c.files[entry.Path] = xxhash.Sum64(entry.Content); entry.Info == nil {
+		c.files[entry.Path] = xxhash.Sum64(entry.Content)
+		if entry.Info == nil {
 			delete(c.files, entry.Path)
 		}
 	}
@@ -57,7 +60,8 @@ func changeRandomFiles(t *rapid.T, h *harness, root string, files map[string]uin
 	var requests []*wire.Request
 	for _, path := range rapid.SliceOfN(rapid.SampledFrom(paths), 1, 10).Draw(t, "paths") {
 		size := rapid.SampledFrom([]int{wire.MaxFileSizeBytes, -1, 1, 0}).Draw(t, "size")
-		if delete(files, path); size < 0 {
+		delete(files, path)
+		if size < 0 {
 			requests = append(requests, newDeleteRequest(path))
 			continue
 		}
@@ -73,7 +77,7 @@ func changeRandomFiles(t *rapid.T, h *harness, root string, files map[string]uin
 func TestCompleteCopyEqualsTheSubtreeAtItsRevision(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHarness(t, 1000)
-		h.bounds.watchSegmentBytes = rapid.SampledFrom([]uint64{300, 1 << 20}).Draw(t, "segment bytes")
+		h.tx.Bounds.WatchSegmentBytes = rapid.SampledFrom([]uint64{300, 1 << 20}).Draw(t, "segment bytes")
 		c := treeCopy{path: rapid.SampledFrom([]string{"/a", "/", "/a/1"}).Draw(t, "path")}
 		files, minRevision := map[string]uint64{}, uint64(0)
 		statesByRevision := map[uint64]map[string]uint64{}
@@ -90,7 +94,8 @@ func TestCompleteCopyEqualsTheSubtreeAtItsRevision(t *testing.T) {
 				if c.cursor == nil || c.cursor.IsComplete() {
 					minRevision = h.Position().Revision
 				}
-				if c.applyUpdate(h); c.cursor.IsComplete() {
+				c.applyUpdate(h)
+				if c.cursor.IsComplete() {
 					require.GreaterOrEqual(t, c.cursor.Revision, minRevision)
 					require.Equal(t, statesByRevision[c.cursor.Revision], c.files)
 				}
@@ -102,7 +107,7 @@ func TestCompleteCopyEqualsTheSubtreeAtItsRevision(t *testing.T) {
 func TestCopyCompletesWhileEveryFileChangesBetweenUpdates(t *testing.T) {
 	const fileCount = 12
 	h, c := newHarness(t, 1000), treeCopy{path: "/a"}
-	h.bounds.watchSegmentBytes = 100
+	h.tx.Bounds.WatchSegmentBytes = 100
 	content := make([]byte, wire.MaxFileSizeBytes)
 	for range 2 {
 		expectedRevision := putNumberedFiles(h, "/a", fileCount, content)
@@ -112,30 +117,30 @@ func TestCopyCompletesWhileEveryFileChangesBetweenUpdates(t *testing.T) {
 		}
 		require.Equal(t, expectedRevision, c.cursor.Revision)
 		require.Len(t, c.files, fileCount)
-		require.Empty(t, h.pinnedViews.byRevision)
+		require.Zero(t, h.trees.GetPinnedViewCount())
 	}
 }
 
 func TestViewsOfAbandonedCopiesAreBoundedAndExpire(t *testing.T) {
 	h := newHarness(t, 1000)
 	putNumberedFiles(h, "/a", 6, make([]byte, wire.MaxFileSizeBytes))
-	for range maxPinnedViewCount + 1 {
+	for range files.MaxPinnedViewCount + 1 {
 		h.requireSuccess(newPutRequest("/b", nil))
 		(&treeCopy{path: "/a"}).applyUpdate(h)
 	}
-	h.ExpirePinnedViews(pinnedViewIdleTimeout)
-	require.Len(t, h.pinnedViews.byRevision, maxPinnedViewCount)
+	h.ExpirePinnedViews(files.PinnedViewIdleTimeout)
+	require.Equal(t, files.MaxPinnedViewCount, h.trees.GetPinnedViewCount())
 	h.ExpirePinnedViews(time.Second)
-	require.Empty(t, h.pinnedViews.byRevision)
+	require.Zero(t, h.trees.GetPinnedViewCount())
 
-	for range maxPinnedFlushIntervalCount + 1 {
+	for range files.MaxPinnedFlushIntervalCount + 1 {
 		h.requireSuccess(newPutRequest("/b", nil))
 		h.store.(*kv.MemoryStore).Flush()
 		(&treeCopy{path: "/a"}).applyUpdate(h)
 	}
-	require.Len(t, h.pinnedViews.byRevision, maxPinnedFlushIntervalCount)
+	require.Equal(t, files.MaxPinnedFlushIntervalCount, h.trees.GetPinnedViewCount())
 	h.ClosePinnedViews()
-	require.Empty(t, h.pinnedViews.byRevision)
+	require.Zero(t, h.trees.GetPinnedViewCount())
 }
 
 func TestUpdateOmitsTheChangesOfOtherSubtrees(t *testing.T) {
@@ -143,13 +148,16 @@ func TestUpdateOmitsTheChangesOfOtherSubtrees(t *testing.T) {
 	current.applyUpdate(h)
 	lagging.applyUpdate(h)
 	for index := range 12 {
-		putNumberedFiles(h, "/a."+strings.Repeat("x", 1000), 2*segmentChangeCount, nil)
-		h.requireSuccess(newPutRequest(fmt.Sprintf("/a/%d", index), nil), newPutRequest("/a", nil), newPutRequest("/a0", nil))
+		putNumberedFiles(h, "/a."+strings.Repeat("x", 1000), 2*files.SegmentChangeCount, nil)
+		h.requireSuccess(newPutRequest(fmt.Sprintf("/a/%d", index), nil), newPutRequest("/a", nil),
+			newPutRequest("/a0", nil))
 		require.Len(t, current.applyUpdate(h).Files, 2)
 		require.True(t, current.cursor.IsComplete())
-		require.LessOrEqual(t, h.changes.sizeBytes, maxChangeIndexBytes)
+		sizeBytes, _ := h.trees.DescribeChangeIndex()
+		require.LessOrEqual(t, sizeBytes, files.MaxChangeIndexBytes)
 	}
-	require.Greater(t, h.changes.segments[0].afterRevision, lagging.cursor.Revision, "the oldest segment was evicted")
+	_, indexedAfterRevision := h.trees.DescribeChangeIndex()
+	require.Greater(t, indexedAfterRevision, lagging.cursor.Revision, "the oldest segment was evicted")
 	require.False(t, lagging.applyUpdate(h).Cursor.IsComplete(), "one update reads a bounded part of the history")
 	for !lagging.cursor.IsComplete() {
 		require.False(t, lagging.applyUpdate(h).ClearsCopy)
@@ -169,19 +177,23 @@ func TestCopyFromLostEntriesIsReplaced(t *testing.T) {
 
 func TestReadsOfSeveralFilesNeedPermissionOnEveryPath(t *testing.T) {
 	h, caller := newHarness(t, 1000), &logwire.Caller{Principal: "worker"}
-	h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "worker", Permissions: wire.PermissionRead}}))
+	h.requireSuccess(newRequest(
+		&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "worker", Permissions: wire.PermissionRead}}))
 	require.Nil(t, h.Read(newRequest(&wire.GetFiles{Paths: []string{"/a", "/a/b"}}), caller).Error)
 	require.Nil(t, h.Read(newRequest(&wire.ReadTree{Path: "/a"}), caller).Error)
-	require.Equal(t, wire.Code_PERMISSION_DENIED, h.Read(newRequest(&wire.GetFiles{Paths: []string{"/a", "/ab"}}), caller).Error.GetCode())
+	require.Equal(t, wire.Code_PERMISSION_DENIED,
+		h.Read(newRequest(&wire.GetFiles{Paths: []string{"/a", "/ab"}}), caller).Error.GetCode())
 	require.Equal(t, wire.Code_PERMISSION_DENIED, h.Read(newRequest(&wire.ReadTree{Path: "/"}), caller).Error.GetCode())
 	foreignCursor := &wire.TreeCursor{Revision: 1000, TargetRevision: 1000, NextPath: "/0/x"}
-	require.Equal(t, wire.Code_INVALID_ARGUMENT, wire.ValidateRequest(newRequest(&wire.ReadTree{Path: "/a", Cursor: foreignCursor})).GetCode())
+	require.Equal(t, wire.Code_INVALID_ARGUMENT,
+		wire.ValidateRequest(newRequest(&wire.ReadTree{Path: "/a", Cursor: foreignCursor})).GetCode())
 }
 
 func TestPinnedViewServesOnlyCallersThatHadPermissionAtItsRevision(t *testing.T) {
 	h := newHarness(t, 1000)
 	grantRead := func(principal string) {
-		h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/b", Principal: principal, Permissions: wire.PermissionRead}}))
+		h.requireSuccess(newRequest(
+			&wire.SetAcl{Rule: &wire.AclRule{Path: "/b", Principal: principal, Permissions: wire.PermissionRead}}))
 	}
 	grantRead("earlier")
 	h.requireSuccess(newPutRequest("/b/secret", []byte("secret")))
@@ -190,7 +202,9 @@ func TestPinnedViewServesOnlyCallersThatHadPermissionAtItsRevision(t *testing.T)
 	h.requireSuccess(newDeleteRequest("/b/secret"))
 	grantRead("later")
 
-	request := newRequest(&wire.ReadTree{Path: "/b", Cursor: &wire.TreeCursor{Revision: revision, TargetRevision: revision, NextPath: "/b/"}})
+	request := newRequest(&wire.ReadTree{
+		Path: "/b", Cursor: &wire.TreeCursor{Revision: revision, TargetRevision: revision, NextPath: "/b/"},
+	})
 	require.Nil(t, wire.ValidateRequest(request))
 	response := h.Read(request, &logwire.Caller{Principal: "later"})
 	require.Nil(t, response.Error)

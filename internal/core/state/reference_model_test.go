@@ -20,7 +20,7 @@ type referenceModel struct {
 	clock                                  time.Duration
 	revision, sequencer, sessionID, serial uint64
 	isRevisionOpen                         bool
-	// expiresOnePerEntry corresponds to a maxExpiryWorkPerEntry of 1.
+	// expiresOnePerEntry corresponds to a MaxExpiryWorkPerEntry of 1.
 	expiresOnePerEntry bool
 
 	files    map[string]*wire.File
@@ -131,7 +131,8 @@ func (r *referenceModel) deduplicateRequest(request *wire.Request) *wire.Respons
 }
 
 func (r *referenceModel) executeRequest(request *wire.Request) *wire.Response {
-	id := cmp.Or(request.GetAcquire().GetSessionId(), request.GetRelease().GetSessionId(), request.GetCancelAcquire().GetSessionId(),
+	id := cmp.Or(request.GetAcquire().GetSessionId(), request.GetRelease().GetSessionId(),
+		request.GetCancelAcquire().GetSessionId(),
 		request.GetCloseSession().GetSessionId(), request.GetRevokeSession().GetSessionId())
 	if id != 0 && !r.isAlive(id) {
 		return newModelError(wire.Code_SESSION_EXPIRED)
@@ -155,7 +156,9 @@ func (r *referenceModel) executeRequest(request *wire.Request) *wire.Response {
 		r.sessionID++
 		lease := time.Duration(operation.CreateSession.LeaseMs) * time.Millisecond
 		r.sessions[r.sessionID] = &modelSession{lease: lease, deadline: r.clock + lease}
-		return &wire.Response{Result: &wire.Response_Session{Session: &wire.SessionInfo{Id: r.sessionID, LeaseMs: operation.CreateSession.LeaseMs}}}
+		return &wire.Response{Result: &wire.Response_Session{Session: &wire.SessionInfo{
+			Id: r.sessionID, LeaseMs: operation.CreateSession.LeaseMs,
+		}}}
 	case *wire.Request_CloseSession:
 		r.endSession(id, wire.Event_SESSION_CLOSED)
 	case *wire.Request_RevokeSession:
@@ -173,11 +176,14 @@ func (r *referenceModel) emitEvent(event *wire.Event) {
 }
 
 func (r *referenceModel) emitLockEvent(eventType wire.Event_Type, c *modelClaim, cause wire.Event_Cause) {
-	r.emitEvent(&wire.Event{Type: eventType, Path: c.Path, Cause: cause, Sequencer: c.sequencer, SessionId: c.SessionId, Mode: c.Mode})
+	r.emitEvent(&wire.Event{
+		Type: eventType, Path: c.Path, Cause: cause, Sequencer: c.sequencer, SessionId: c.SessionId, Mode: c.Mode,
+	})
 }
 
 func (r *referenceModel) isCurrentGrant(path string, sequencer uint64) bool {
-	return slices.ContainsFunc(r.getClaims(path), func(c *modelClaim) bool { return c.sequencer == sequencer && r.isAlive(c.SessionId) })
+	return slices.ContainsFunc(r.getClaims(path),
+		func(c *modelClaim) bool { return c.sequencer == sequencer && r.isAlive(c.SessionId) })
 }
 
 func (r *referenceModel) checkTransaction(transaction *wire.Transaction) (code wire.Code) {
@@ -306,7 +312,9 @@ func (r *referenceModel) cancelAcquire(request *wire.CancelAcquire) *wire.Respon
 	c, key := r.findClaim(request.Path, request.SessionId), getResultKey(request.AcquireId)
 	_, isStored := r.results[key]
 	if id := request.AcquireId; id != nil && !isStored && (id.SessionId == 0 || r.isAlive(id.SessionId)) {
-		r.results[key] = modelResult{response: &wire.Response{Error: &wire.Error{Code: wire.Code_CANCELLED}, Revision: r.revision}}
+		r.results[key] = modelResult{response: &wire.Response{
+			Error: &wire.Error{Code: wire.Code_CANCELLED}, Revision: r.revision,
+		}}
 	}
 	if c != nil && (request.AcquireId == nil || c.resultKey == key) {
 		if request.KeepGrant && c.sequencer != 0 {
@@ -383,7 +391,8 @@ func (r *referenceModel) expireSessions() {
 
 func (r *referenceModel) endDelays() {
 	for index, path := range slices.SortedFunc(maps.Keys(r.delays), func(a, b string) int {
-		return cmp.Or(cmp.Compare(r.delays[a].until, r.delays[b].until), cmp.Compare(r.delays[a].serial, r.delays[b].serial))
+		return cmp.Or(cmp.Compare(r.delays[a].until, r.delays[b].until),
+			cmp.Compare(r.delays[a].serial, r.delays[b].serial))
 	}) {
 		if r.delays[path].until <= r.clock && (index == 0 || !r.expiresOnePerEntry) {
 			delete(r.delays, path)

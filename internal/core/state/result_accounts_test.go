@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -18,7 +19,9 @@ func setRequestKey(request *wire.Request, key any) *wire.Request {
 	return request
 }
 
-func (h *harness) submitUnderPressure(pressure logwire.DiskPressure, caller *logwire.Caller, request *wire.Request) *wire.Response {
+func (h *harness) submitUnderPressure(
+	pressure logwire.DiskPressure, caller *logwire.Caller, request *wire.Request,
+) *wire.Response {
 	entry := newLogEntry(caller, request)
 	entry.DiskPressure = pressure
 	return h.applyLogEntry(entry)[0]
@@ -32,7 +35,8 @@ func (h *harness) expireResultsAfter(duration time.Duration) {
 func TestKeyedRejectionLastsForTheWholeRetention(t *testing.T) {
 	h := newHarness(t, 0)
 	request := setRequestKey(newPutRequest("/file", nil), "key")
-	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, nil, request).GetError().GetCode())
+	require.Equal(t, wire.Code_QUOTA_EXCEEDED,
+		h.submitUnderPressure(logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, nil, request).GetError().GetCode())
 	h.expireResultsAfter(24 * time.Hour)
 	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitRequest(request).GetError().GetCode())
 	h.expireResultsAfter(1)
@@ -52,7 +56,9 @@ func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 		}},
 		"writes without a key": {logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
 			request := newPutRequest("/file", nil)
-			request.Id = &wire.RequestId{GatewayNonce: testGatewayNonce, Number: number, ExpiresAtNs: int64(time.Minute)}
+			request.Id = &wire.RequestId{
+				GatewayNonce: testGatewayNonce, Number: number, ExpiresAtNs: int64(time.Minute),
+			}
 			return request
 		}},
 	} {
@@ -66,9 +72,11 @@ func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 			}
 			require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
 			require.Nil(t, last.Result)
-			require.Less(t, h.countKeys(kindResultQueue), 4000)
-			require.NotEqual(t, wire.Code_OVERLOADED, h.submitUnderPressure(test.pressure, nil, test.createRequest(0)).GetError().GetCode())
-			require.Nil(t, h.submitUnderPressure(test.pressure, nil, setRequestKey(newDeleteRequest("/file"), "delete")).Error)
+			require.Less(t, h.countKeys(codec.KindResultQueue), 4000)
+			require.NotEqual(t, wire.Code_OVERLOADED,
+				h.submitUnderPressure(test.pressure, nil, test.createRequest(0)).GetError().GetCode())
+			require.Nil(t, h.submitUnderPressure(test.pressure, nil,
+				setRequestKey(newDeleteRequest("/file"), "delete")).Error)
 			h.requireSuccess(test.createRequest(requestCount - 1))
 			h.getDigest()
 		})
@@ -83,9 +91,13 @@ func TestFullDisksRefuseNoSessionCloseOrCancellation(t *testing.T) {
 		return response
 	}
 	for number := range 4000 {
-		sessionID := requireSuccess(setRequestKey(newRequest(&wire.CreateSession{}), fmt.Sprint("create ", number))).GetSession().Id
-		requireSuccess(newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)}}))
-		requireSuccess(setRequestKey(newRequest(&wire.CloseSession{SessionId: sessionID}), fmt.Sprint("close ", number)))
+		sessionID := requireSuccess(setRequestKey(newRequest(&wire.CreateSession{}),
+			fmt.Sprint("create ", number))).GetSession().Id
+		requireSuccess(newRequest(&wire.CancelAcquire{
+			Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)},
+		}))
+		requireSuccess(setRequestKey(newRequest(&wire.CloseSession{SessionId: sessionID}),
+			fmt.Sprint("close ", number)))
 	}
 }
 
@@ -93,24 +105,30 @@ func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
 	h := newHarness(t, 0)
 	var requests []*wire.Request
 	for number := range 32_000 {
-		requests = append(requests, setRequestKey(newPutRequest("/file", nil), fmt.Sprint(strings.Repeat("k", 240), number)))
+		requests = append(requests,
+			setRequestKey(newPutRequest("/file", nil), fmt.Sprint(strings.Repeat("k", 240), number)))
 	}
 	responses, last := h.applyLogEntry(newLogEntry(&logwire.Caller{Principal: "first"}, requests...)), len(requests)-1
 	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
 	require.Equal(t, wire.Code_OVERLOADED, responses[last].GetError().GetCode())
-	knownissue.ExpectFailure(t, "comparer-1", h.countKeys(kindResultQueue) >= len(requests))
-	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &logwire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
+	knownissue.ExpectFailure(t, "comparer-1", h.countKeys(codec.KindResultQueue) >= len(requests))
+	require.Equal(t, wire.Code_PERMISSION_DENIED,
+		h.submitUnderPressure(0, &logwire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
 	h.expireResultsAfter(25 * time.Hour)
-	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &logwire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
+	require.Equal(t, wire.Code_PERMISSION_DENIED,
+		h.submitUnderPressure(0, &logwire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
 }
 
 func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
-	for name, callers := range map[string][2]*logwire.Caller{"without TLS": {}, "principals": {{Principal: "first"}, {Principal: "second"}}} {
+	for name, callers := range map[string][2]*logwire.Caller{
+		"without TLS": {}, "principals": {{Principal: "first"}, {Principal: "second"}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 0)
 			h.requireSuccess(
 				newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100_000}}),
-				newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "*", Permissions: wire.PermissionWrite}}),
+				newRequest(
+					&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "*", Permissions: wire.PermissionWrite}}),
 				newRequest(&wire.SetQuota{Path: "/first", MaxStoredBytes: new(uint64(10_000))}),
 				newRequest(&wire.SetQuota{Path: "/second", MaxStoredBytes: new(uint64(60_000))}))
 			var last *wire.Response
@@ -122,9 +140,11 @@ func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
 				h.submitUnderPressure(0, callers[0], setRequestKey(newDeleteRequest("/first/absent"), -1-number))
 			}
 			h.reopen()
-			require.Nil(t, h.submitUnderPressure(0, callers[1], setRequestKey(newPutRequest("/second/file", make([]byte, 59_000)), "other")).Error)
+			require.Nil(t, h.submitUnderPressure(0, callers[1],
+				setRequestKey(newPutRequest("/second/file", make([]byte, 59_000)), "other")).Error)
 			h.expireResultsAfter(25 * time.Hour)
-			require.Nil(t, h.submitUnderPressure(0, callers[0], setRequestKey(newPutRequest("/first/file", nil), "later")).Error)
+			require.Nil(t, h.submitUnderPressure(0, callers[0],
+				setRequestKey(newPutRequest("/first/file", nil), "later")).Error)
 			h.getDigest()
 		})
 	}
@@ -132,7 +152,8 @@ func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
 
 func TestKeyedWriteShrinksAFileAboveTheStorageQuota(t *testing.T) {
 	h := newHarness(t, 0)
-	h.requireSuccess(newPutRequest("/file", make([]byte, 2000)), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100}}))
+	h.requireSuccess(newPutRequest("/file", make([]byte, 2000)),
+		newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100}}))
 	response := h.submitRequest(setRequestKey(newPutRequest("/file", make([]byte, 1999)), "less than its result"))
 	require.Equal(t, wire.Code_QUOTA_EXCEEDED, response.GetError().GetCode())
 	h.requireSuccess(setRequestKey(newPutRequest("/file", make([]byte, 1000)), "more than its result"))
@@ -140,14 +161,16 @@ func TestKeyedWriteShrinksAFileAboveTheStorageQuota(t *testing.T) {
 
 func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 	h := newHarness(t, 0)
-	h.bounds.lockHistoryGenerationBytes, h.bounds.watchSegmentBytes = 3000, 3000
+	h.tx.Bounds.LockHistoryGenerationBytes, h.tx.Bounds.WatchSegmentBytes = 3000, 3000
 	sessionID := h.openSession("worker")
 	for number := range 100 {
 		h.cycleLock(fmt.Sprint("/locks/", number), sessionID)
 	}
 	revision := h.Position().Revision
-	h.applyLogEntry(&logwire.Entry{DiskPressure: logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true})
-	require.Zero(t, h.countKeys(kindLockHistory)+h.countKeys(kindWatchHistory))
+	h.applyLogEntry(&logwire.Entry{
+		DiskPressure: logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true,
+	})
+	require.Zero(t, h.countKeys(codec.KindLockHistory)+h.countKeys(codec.KindWatchHistory))
 	h.reopen()
 	h.cycleLock("/locks/99", sessionID)
 	_, _, err := h.ReadEvents(revision-1, 10)
@@ -173,18 +196,21 @@ func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
 				last = submitKeyed(newPutRequest("/file", nil), "put", number)
 			}
 			require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
-			require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
+			require.Equal(t, wire.Code_NOT_FOUND,
+				submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
 			for number := range 4000 {
 				submitKeyed(newDeleteRequest("/absent"), "delete", number)
 				submitKeyed(newRequest(&wire.CancelAcquire{Path: "/other", SessionId: sessionID}), "cancel", number)
 			}
-			if resultCount := h.countKeys(kindResultQueue); pressure == refuseGrowth {
+			if resultCount := h.countKeys(codec.KindResultQueue); pressure == refuseGrowth {
 				require.Less(t, resultCount, 4000)
 			} else { // No delete or cancellation may be refused yet, and each stores its result.
 				knownissue.ExpectFailure(t, "storage-3", resultCount < 4000)
 			}
 			withdrawWaiter := func(path string) *wire.Response {
-				return submitKeyed(newRequest(&wire.CancelAcquire{Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}), path)
+				return submitKeyed(newRequest(&wire.CancelAcquire{
+					Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"},
+				}), path)
 			}
 			require.NotZero(t, withdrawWaiter("/lock").GetAcquire().GetSequencer())
 			require.Equal(t, wire.Code_CANCELLED, withdrawWaiter("/other").GetError().GetCode())

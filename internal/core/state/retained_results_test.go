@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -25,7 +27,9 @@ func TestPrincipalWithoutRulesUsesNoStorageQuota(t *testing.T) {
 func TestEachResultExpiresOnTimeAfterTheRetentionChanges(t *testing.T) {
 	const resultCount = 600
 	for _, h := range []*harness{newHarness(t, 0), newFormat2Harness(t)} {
-		retentions := []time.Duration{wire.MaxResultRetention, time.Hour, 2 * time.Hour, wire.MinResultRetention, 30 * time.Minute}
+		retentions := []time.Duration{
+			wire.MaxResultRetention, time.Hour, 2 * time.Hour, wire.MinResultRetention, 30 * time.Minute,
+		}
 		for index, retention := range retentions {
 			if index == len(retentions)-1 {
 				h.applyLogEntry(&logwire.Entry{StateFormat: FormatVersion})
@@ -38,12 +42,13 @@ func TestEachResultExpiresOnTimeAfterTheRetentionChanges(t *testing.T) {
 				require.True(t, h.Position().NeedsClock)
 				h.advanceClock(advance)
 				h.completeDueWork()
-				require.Equal(t, (len(retentions)-index-expiredCount)*resultCount, h.countKeys(kindCallerResult), "at %v", h.Position().LeaseClock)
+				require.Equal(t, (len(retentions)-index-expiredCount)*resultCount, h.countKeys(codec.KindCallerResult),
+					"at %v", h.Position().LeaseClock)
 			}
 		}
 		require.False(t, h.Position().NeedsClock)
-		require.Zero(t, h.countKeys(kindResultRun)+h.countKeys(kindResultQueue))
-		require.Equal(t, getChargedFileBytes("/keyed", 0), h.Usage().StoredBytes)
+		require.Zero(t, h.countKeys(codec.KindResultRun)+h.countKeys(codec.KindResultQueue))
+		require.Equal(t, files.GetChargedBytes("/keyed", 0), h.Usage().StoredBytes)
 	}
 }
 
@@ -55,7 +60,7 @@ func (s corruptResultStore) NewBatch() kv.Batch { return corruptResultBatch{s.St
 type corruptResultBatch struct{ kv.Batch }
 
 func (b corruptResultBatch) Get(key []byte, read func([]byte) error) (bool, error) {
-	if key[0] == kindCallerResult {
+	if key[0] == codec.KindCallerResult {
 		return false, kv.ErrCorrupt
 	}
 	return b.Batch.Get(key, read)
@@ -65,11 +70,11 @@ func TestUnreadableResultExpiresWithTheEffectsOfAnIntactOne(t *testing.T) {
 	intact, damaged := newHarness(t, 0), newHarness(t, 0)
 	intact.retainResults(1, time.Hour)
 	damaged.retainResults(1, time.Hour)
-	damaged.Machine = openHarness(t, corruptResultStore{damaged.store}, damaged.bounds).Machine
+	damaged.Machine = openHarness(t, corruptResultStore{damaged.store}, damaged.tx.Bounds).Machine
 	for _, h := range []*harness{intact, damaged} {
 		h.advanceClock(2 * time.Hour)
 		h.completeDueWork()
-		require.Zero(t, h.countKeys(kindCallerResult))
+		require.Zero(t, h.countKeys(codec.KindCallerResult))
 	}
 	require.Equal(t, intact.Position().Checksum, damaged.Position().Checksum)
 	require.ErrorIs(t, damaged.Damage(), kv.ErrCorrupt)

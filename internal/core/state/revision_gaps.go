@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -39,16 +41,16 @@ func (g *revisionGaps) verifyGap(view kv.Reader, gap revisionRange) error {
 
 // findRevisionGaps compares the watch history with the digest, and returns the retained revisions without events.
 func findRevisionGaps(view kv.Reader) (gaps []revisionRange, err error) {
-	stored, err := readRoot(view)
-	if err != nil || stored.header.Format < digestFormatVersion {
+	stored, err := txn.ReadRoot(view)
+	if err != nil || stored.Header.Format < txn.DigestFormatVersion {
 		return nil, err
 	}
-	var sum recordHash
+	var sum codec.RecordHash
 	var events []*wire.Event
-	previousRevision := stored.header.WatchHistory.CompactedRevision
-	err = scanPrefix(view, []byte{kindWatchHistory}, func(key, value []byte) (err error) {
-		sum += hashRecord(key, value)
-		events, err = appendDecodedEvents(events[:0], key, value)
+	previousRevision := stored.Header.WatchHistory.CompactedRevision
+	err = codec.ScanPrefix(view, []byte{codec.KindWatchHistory}, func(key, value []byte) (err error) {
+		sum += codec.HashRecord(key, value)
+		events, err = txn.AppendDecodedEvents(events[:0], key, value)
 		for _, event := range events {
 			if event.Revision > previousRevision+1 {
 				gaps = append(gaps, revisionRange{previousRevision, event.Revision - 1})
@@ -60,5 +62,6 @@ func findRevisionGaps(view kv.Reader) (gaps []revisionRange, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(gaps, revisionRange{previousRevision, stored.header.Revision}), stored.digest.sums.checkSum(kindWatchHistory, sum)
+	return append(gaps, revisionRange{previousRevision, stored.Header.Revision}),
+		stored.CheckKind(codec.KindWatchHistory, sum)
 }

@@ -226,7 +226,7 @@ func (l *seededLog) drawSetting() proto.Message {
 	return drawOne[proto.Message](l, rule, rule,
 		&wire.SetLimits{Limits: &wire.Limits{
 			MaxStoredBytes: drawOne[uint64](l, 0, 1<<30, 1<<30, 8000), MaxSessions: drawOne[uint64](l, 0, 100, 8),
-			MaxLockClaims: drawOne[uint64](l, 0, 1000, 1000, 12),
+			MaxLockClaims:          drawOne[uint64](l, 0, 1000, 1000, 12),
 			ResultRetentionSeconds: drawOne[uint64](l, 0, 600, 900),
 		}},
 		&wire.SetQuota{Path: drawOne(l, "/a", "/a/b"), MaxStoredBytes: new(drawOne[uint64](l, 0, 300, 9000))},
@@ -278,7 +278,9 @@ func (l *seededLog) drawLockOperation() proto.Message {
 	case choice < 8 && recent.GetAcquire() != nil:
 		l.selectSession(recent.GetAcquire().SessionId)
 		path = recent.GetAcquire().Path
-		return drawOne(l, &wire.CancelAcquire{Path: path, SessionId: l.session.id, WaiterId: recent.Id, KeepGrant: true},
+		return drawOne(l, &wire.CancelAcquire{
+			Path: path, SessionId: l.session.id, WaiterId: recent.Id, KeepGrant: true,
+		},
 			&wire.CancelAcquire{Path: path, SessionId: l.session.id, AcquireId: recent.Id, KeepGrant: l.drawOneIn(2)})
 	default:
 		holder := l.drawHolder(path)
@@ -357,7 +359,8 @@ func (l *seededLog) drawGroupChange(path string, index uint32) *wire.ChangeGroup
 		&wire.ChangeGroup{Action: drawOne(l, wire.ChangeGroup_DISABLE, wire.ChangeGroup_ENABLE), Index: index},
 		&wire.ChangeGroup{Action: wire.ChangeGroup_ENABLE, Index: index},
 		&wire.ChangeGroup{
-			Action: wire.ChangeGroup_SET_COSTS, Costs: []*wire.ShardCost{{Index: index, Cost: drawOne[uint32](l, 1, 5)}},
+			Action: wire.ChangeGroup_SET_COSTS,
+			Costs:  []*wire.ShardCost{{Index: index, Cost: drawOne[uint32](l, 1, 5)}},
 		})
 	change.Path = path
 	return change
@@ -368,7 +371,8 @@ func (l *seededLog) drawReads() (reads []*wire.Request) {
 	sessionID, pageSize := drawOne(l, l.sessions...).id, drawOne[uint32](l, 0, 2)
 	cursor := &wire.TreeCursor{Revision: l.harness.Position().Revision - l.random.Uint64N(20)}
 	listShards := &wire.ListShards{
-		Path: group, PageSize: pageSize, PageToken: drawOne(l, "", "2"), Filter: wire.ListShards_Filter(l.random.IntN(3)),
+		Path: group, PageSize: pageSize, PageToken: drawOne(l, "", "2"),
+		Filter: wire.ListShards_Filter(l.random.IntN(3)),
 	}
 	operations := []proto.Message{
 		&wire.GetFile{Path: file, MetadataOnly: l.drawOneIn(2)}, &wire.GetFiles{Paths: seededFilePaths[:3]},

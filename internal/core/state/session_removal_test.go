@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -25,7 +27,8 @@ func TestLargeSessionEndsAtOnceAndIsRemovedInSteps(t *testing.T) {
 	const recordCount = 1000
 	for _, directory := range []string{"/short", "/" + strings.Repeat("p", wire.MaxPathBytes-10)} {
 		h := newHarness(t, 0)
-		id, standbyID, lastPath := h.openLargeSession(directory, recordCount, 0), h.openSession(""), fmt.Sprint(directory, "/", recordCount-1)
+		id, standbyID, lastPath := h.openLargeSession(directory, recordCount, 0), h.openSession(""),
+			fmt.Sprint(directory, "/", recordCount-1)
 		held := h.requireSuccess(newRequest(&wire.Acquire{Path: "/awaited", SessionId: standbyID})).GetAcquire()
 		h.requireSuccess(newRequest(&wire.Acquire{Path: "/awaited", SessionId: id, Wait: true}),
 			newRequest(&wire.Acquire{Path: directory + "/0", SessionId: standbyID, Wait: true}))
@@ -33,8 +36,10 @@ func TestLargeSessionEndsAtOnceAndIsRemovedInSteps(t *testing.T) {
 
 		closeEntry := newLogEntry(nil, newRequest(&wire.CloseSession{SessionId: id}))
 		results := h.requireBoundedEntry(closeEntry).Results
-		require.Equal(t, wire.Code_STALE_SEQUENCER, h.Read(newRequest(&wire.CheckSequencer{Path: lastPath, Sequencer: recordCount}), nil).Error.GetCode())
-		h.requireSuccess(newPutRequest(lastPath, nil), newRequest(&wire.Release{Path: "/awaited", SessionId: standbyID, Sequencer: held.Sequencer}))
+		require.Equal(t, wire.Code_STALE_SEQUENCER,
+			h.Read(newRequest(&wire.CheckSequencer{Path: lastPath, Sequencer: recordCount}), nil).Error.GetCode())
+		h.requireSuccess(newPutRequest(lastPath, nil),
+			newRequest(&wire.Release{Path: "/awaited", SessionId: standbyID, Sequencer: held.Sequencer}))
 		for entry := closeEntry; h.Position().HasDueWork; entry = new(logwire.Entry) {
 			require.Empty(t, results)
 			results = h.requireBoundedEntry(entry).Results
@@ -43,16 +48,22 @@ func TestLargeSessionEndsAtOnceAndIsRemovedInSteps(t *testing.T) {
 		require.True(t, results[0].Response.RemovalDeferred)
 		require.Equal(t, wire.Code_SESSION_EXPIRED, results[1].Response.Error.GetCode())
 
-		firstRelease := slices.IndexFunc(h.events, func(event *wire.Event) bool { return event.Type == wire.Event_LOCK_RELEASED && event.SessionId == id })
+		firstRelease := slices.IndexFunc(h.events,
+			func(event *wire.Event) bool { return event.Type == wire.Event_LOCK_RELEASED && event.SessionId == id })
 		for index, event := range h.events {
-			require.False(t, event.Type == wire.Event_FILE_DELETED && index > firstRelease, "%v follows a release", event)
-			require.False(t, event.Type == wire.Event_LOCK_ACQUIRED && event.SessionId == id, "%v follows the close", event)
+			require.False(t, event.Type == wire.Event_FILE_DELETED && index > firstRelease, "%v follows a release",
+				event)
+			require.False(t, event.Type == wire.Event_LOCK_ACQUIRED && event.SessionId == id, "%v follows the close",
+				event)
 		}
-		require.Nil(t, h.Read(newRequest(&wire.GetFile{Path: lastPath}), nil).Error, "the overwritten file is permanent")
-		require.NotZero(t, h.Read(newRequest(&wire.WaitLock{Path: directory + "/0", SessionId: standbyID}), nil).GetAcquire().GetSequencer())
+		require.Nil(t, h.Read(newRequest(&wire.GetFile{Path: lastPath}), nil).Error,
+			"the overwritten file is permanent")
+		require.NotZero(t, h.Read(newRequest(&wire.WaitLock{Path: directory + "/0", SessionId: standbyID}),
+			nil).GetAcquire().GetSequencer())
 		usage := h.Usage()
 		require.Equal(t, []uint64{1, 1, 1}, []uint64{usage.FileCount, usage.SessionCount, usage.LockClaimCount})
-		require.Zero(t, h.countKeys(kindSessionResult)+h.countKeys(kindEphemeralFile)+h.countKeys(kindEndedSession))
+		require.Zero(t, h.countKeys(
+			codec.KindSessionResult)+h.countKeys(codec.KindEphemeralFile)+h.countKeys(codec.KindEndedSession))
 	}
 }
 
@@ -75,7 +86,8 @@ func TestManyClosesInOneEntryShareItsBudget(t *testing.T) {
 	h := newHarness(t, 0)
 	var closes []*wire.Request
 	for index := range 100 {
-		closes = append(closes, newRequest(&wire.CloseSession{SessionId: h.openLargeSession(fmt.Sprint("/", index), 20, 0)}))
+		closes = append(closes,
+			newRequest(&wire.CloseSession{SessionId: h.openLargeSession(fmt.Sprint("/", index), 20, 0)}))
 	}
 	revision := h.Position().Revision
 	results := h.requireBoundedEntry(newLogEntry(nil, closes...)).Results
@@ -93,7 +105,8 @@ func TestLongQueueIsGrantedInStepsAndInOrder(t *testing.T) {
 	h.requireSuccess(newRequest(&wire.Acquire{Path: "/l", SessionId: holderID}))
 	h.queueSharedWaiters("/l", waiterCount)
 	h.events = nil
-	output := h.requireBoundedEntry(newLogEntry(nil, newRequest(&wire.Release{Path: "/l", SessionId: holderID, Sequencer: 1}),
+	output := h.requireBoundedEntry(newLogEntry(nil,
+		newRequest(&wire.Release{Path: "/l", SessionId: holderID, Sequencer: 1}),
 		newRequest(&wire.Acquire{Path: "/l", SessionId: holderID, Mode: wire.LockMode_SHARED})))
 	require.Equal(t, wire.Code_LOCK_HELD, output.Results[1].Response.Error.GetCode())
 	for h.reopen(); h.Position().HasDueWork; {
@@ -107,14 +120,17 @@ func TestLongQueueIsGrantedInStepsAndInOrder(t *testing.T) {
 
 func TestLockIsFreeOnceTheWaitersOfItsNextStepHaveLeft(t *testing.T) {
 	h := newHarness(t, 0)
-	h.bounds.maxWorkPerStep = 1
+	h.tx.Bounds.MaxWorkPerStep = 1
 	holderID, firstID, secondID := h.openSession(""), h.openSession("first"), h.openSession("second")
 	newSharedAcquire := func(sessionID uint64, waits bool) *wire.Request {
 		return newRequest(&wire.Acquire{Path: "/l", SessionId: sessionID, Mode: wire.LockMode_SHARED, Wait: waits})
 	}
-	h.requireSuccess(newRequest(&wire.Acquire{Path: "/l", SessionId: holderID}), newSharedAcquire(firstID, true), newSharedAcquire(secondID, true))
-	responses := h.applyLogEntry(newLogEntry(nil, newRequest(&wire.Release{Path: "/l", SessionId: holderID, Sequencer: 1}),
-		newRequest(&wire.CancelAcquire{Path: "/l", SessionId: secondID, KeepGrant: true}), newSharedAcquire(holderID, false)))
+	h.requireSuccess(newRequest(&wire.Acquire{Path: "/l", SessionId: holderID}), newSharedAcquire(firstID, true),
+		newSharedAcquire(secondID, true))
+	responses := h.applyLogEntry(newLogEntry(nil,
+		newRequest(&wire.Release{Path: "/l", SessionId: holderID, Sequencer: 1}),
+		newRequest(&wire.CancelAcquire{Path: "/l", SessionId: secondID, KeepGrant: true}),
+		newSharedAcquire(holderID, false)))
 	require.Zero(t, responses[1].GetAcquire().GetSequencer(), "the second waiter was granted in the first step")
 	require.Nil(t, responses[2].Error)
 	require.EqualValues(t, 3, responses[2].GetAcquire().GetSequencer())
@@ -147,8 +163,9 @@ func TestLongReplayLeavesItsEventsInTheHistory(t *testing.T) {
 	h := newHarness(t, 0)
 	h.openLargeSession("/large", recordCount, 0)
 	cursor := h.Position().Revision
-	h.bounds.maxOutputEventBytes = recordCount * decodedEventBytes
-	output := h.applyLogEntries(slices.Repeat([]*logwire.Entry{{ClockAdvanceNs: int64(wire.DefaultSessionLease)}}, 10)...)
+	h.tx.Bounds.MaxOutputEventBytes = recordCount * txn.DecodedEventBytes
+	output := h.applyLogEntries(slices.Repeat([]*logwire.Entry{{ClockAdvanceNs: int64(wire.DefaultSessionLease)}},
+		10)...)
 	require.True(t, output.OmitsEvents)
 	require.Empty(t, output.Events)
 	events, _, err := h.ReadEvents(cursor, 2*recordCount)

@@ -15,8 +15,8 @@ type SimulationBounds struct {
 
 // SetSimulationBounds must precede Apply, with the same lowered bounds on every replica of the cell.
 func (m *Machine) SetSimulationBounds(lowered SimulationBounds) {
-	m.bounds.maxExpiryWorkPerEntry = cmp.Or(lowered.ExpiryWorkPerEntry, m.bounds.maxExpiryWorkPerEntry)
-	m.bounds.maxWorkPerStep = cmp.Or(lowered.WorkPerStep, m.bounds.maxWorkPerStep)
-	m.bounds.answersClosesAtOnce = lowered.AnswersClosesAtOnce
-	m.bounds.watchSegmentBytes = cmp.Or(lowered.WatchSegmentBytes, m.bounds.watchSegmentBytes)
+	m.tx.Bounds.MaxExpiryWorkPerEntry = cmp.Or(lowered.ExpiryWorkPerEntry, m.tx.Bounds.MaxExpiryWorkPerEntry)
+	m.tx.Bounds.MaxWorkPerStep = cmp.Or(lowered.WorkPerStep, m.tx.Bounds.MaxWorkPerStep)
+	m.tx.Bounds.AnswersClosesAtOnce = lowered.AnswersClosesAtOnce
+	m.tx.Bounds.WatchSegmentBytes = cmp.Or(lowered.WatchSegmentBytes, m.tx.Bounds.WatchSegmentBytes)
 }

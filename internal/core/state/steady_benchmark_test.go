@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -34,12 +35,14 @@ var (
 	steadyFileCount    = flag.Int("file-count", 1_000_000, "number of files, a multiple of 1000")
 	steadySessionCount = flag.Int("session-count", 46_000, "number of sessions, a multiple of 1000")
 	steadyRateFactor   = flag.Float64("rate-factor", 5, "multiple of the reference rates")
-	steadyWriteRate    = flag.Float64("write-rate", 0, "additional overwrites of 256 bytes per second, of uniformly drawn files")
-	steadyReadRate     = flag.Float64("read-rate", 0, "additional reads per second, of uniformly drawn files")
-	steadyDuration     = flag.Duration("load-duration", 30*time.Second, "duration of the load")
-	roundInterval      = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
-	steadyProfilePath  = flag.String("load-profile", "", "file for a CPU profile of the load")
-	preloadPath        = flag.String("preload-directory", "", "data directory that keeps the preloaded files for later runs")
+	steadyWriteRate    = flag.Float64("write-rate", 0,
+		"additional overwrites of 256 bytes per second, of uniformly drawn files")
+	steadyReadRate    = flag.Float64("read-rate", 0, "additional reads per second, of uniformly drawn files")
+	steadyDuration    = flag.Duration("load-duration", 30*time.Second, "duration of the load")
+	roundInterval     = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
+	steadyProfilePath = flag.String("load-profile", "", "file for a CPU profile of the load")
+	preloadPath       = flag.String("preload-directory", "",
+		"data directory that keeps the preloaded files for later runs")
 )
 
 // crashingFS creates no file once isCrashed is set, so that Close cannot flush.
@@ -67,7 +70,7 @@ func openSteadyReplica(b *testing.B, path string) *steadyReplica {
 	fs := &crashingFS{FS: vfs.Default}
 	directory, err := datadir.Open(path, datadir.Options{FS: fs})
 	require.NoError(b, err)
-	return &steadyReplica{openHarness(b, directory.Store(), defaultBounds), fs, directory}
+	return &steadyReplica{openHarness(b, directory.Store(), txn.DefaultBounds), fs, directory}
 }
 
 func (r *steadyReplica) createFiles(load *dispatchLoad, fileCount int, formatPath func(int) string) {
@@ -75,7 +78,8 @@ func (r *steadyReplica) createFiles(load *dispatchLoad, fileCount int, formatPat
 	for start := 0; start < fileCount; start += filesPerTransaction {
 		transaction := new(wire.Transaction)
 		for index := range filesPerTransaction {
-			transaction.Operations = append(transaction.Operations, load.newPut(formatPath(start+index), load.drawFileSize(), 0))
+			transaction.Operations = append(transaction.Operations,
+				load.newPut(formatPath(start+index), load.drawFileSize(), 0))
 		}
 		r.requireSuccess(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
 		r.events = nil
@@ -100,9 +104,9 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 	}
 	r := openSteadyReplica(b, path)
 	r.createFiles(load, load.sessionCount/2, func(index int) string { return formatTaskPath("state", index) })
-	load.firstSequencer = r.header.Sequencer + 1
+	load.firstSequencer = r.tx.Header.Sequencer + 1
 	load.firstSessionID = populateFleet(r.harness, load.sessionCount)
-	load.sequencer = r.header.Sequencer
+	load.sequencer = r.tx.Header.Sequencer
 	require.NoError(b, r.directory.Close())
 	return path, r.Position().Index
 }

@@ -9,14 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 func newFormat2Harness(t require.TestingT) *harness {
-	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: oldestFormatVersion}})
+	h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
+	h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: 1, StateFormat: txn.OldestFormatVersion}})
 	return h
 }
 
@@ -24,22 +26,26 @@ func newFormat2Harness(t require.TestingT) *harness {
 func createEveryKind(h *harness) {
 	sessionID := h.openSession("owner")
 	put := newPutRequest("/d/f", []byte("content"))
-	put.Id, put.GetTransaction().Operations[0].EphemeralSessionId = &wire.RequestId{SessionId: sessionID, Number: 1}, sessionID
+	put.Id, put.GetTransaction().Operations[0].EphemeralSessionId = &wire.RequestId{SessionId: sessionID, Number: 1},
+		sessionID
 	acquire := newRequest(&wire.Acquire{Path: "/l", SessionId: sessionID})
 	acquire.Id = &wire.RequestId{Key: "key"}
-	setRule := newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "p", Permissions: wire.PermissionRead}})
+	setRule := newRequest(
+		&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "p", Permissions: wire.PermissionRead}})
 	setRule.Id = &wire.RequestId{GatewayNonce: 1, Number: 1, ExpiresAtNs: 1}
 	h.requireSuccess(put, acquire, setRule)
 	h.applyLogEntry(&logwire.Entry{ExtendLeases: true})
 }
 
-// visitDamagedStores calls visit with a copy of store for each flipped bit, loss and extra copy of each record of kinds.
+// visitDamagedStores calls visit with a copy of store for each flipped bit, loss and extra copy of each record of
+// kinds.
 func visitDamagedStores(t *testing.T, store kv.Store, kinds string, visit func(damaged kv.Store, description string)) {
 	t.Helper()
 	replace := func(deletedKey, key, value []byte) {
 		damaged := store.(*kv.MemoryStore).Clone()
 		batch := damaged.NewBatch()
-		if batch.Delete(deletedKey); key != nil {
+		batch.Delete(deletedKey)
+		if key != nil {
 			batch.Set(key, value)
 		}
 		require.NoError(t, batch.Commit(0))
@@ -47,7 +53,7 @@ func visitDamagedStores(t *testing.T, store kv.Store, kinds string, visit func(d
 	}
 	for _, kind := range []byte(kinds) {
 		recordCount := 0
-		require.NoError(t, scanPrefix(store, []byte{kind}, func(key, value []byte) error {
+		require.NoError(t, codec.ScanPrefix(store, []byte{kind}, func(key, value []byte) error {
 			recordCount++
 			replace(key, nil, nil)
 			replace(nil, append(bytes.Clone(key), 'x'), value)
@@ -92,9 +98,11 @@ func TestReadOfADamagedLockSessionOrRuleIsCorrectOrFails(t *testing.T) {
 	lock := h.Read(listLocks, nil).GetLocks().Locks[0]
 	holder := lock.Holders[0]
 	requests := []*wire.Request{
-		listLocks, newRequest(&wire.GetLock{Path: lock.Path}), newRequest(&wire.CheckSequencer{Path: lock.Path, Sequencer: holder.Sequencer}),
+		listLocks, newRequest(&wire.GetLock{Path: lock.Path}),
+		newRequest(&wire.CheckSequencer{Path: lock.Path, Sequencer: holder.Sequencer}),
 		newRequest(&wire.WaitLock{Path: lock.Path, SessionId: holder.SessionId}),
-		newRequest(&wire.GetSession{SessionId: holder.SessionId}), newRequest(&wire.ListSessions{}), newRequest(&wire.ListAcls{}),
+		newRequest(&wire.GetSession{SessionId: holder.SessionId}), newRequest(&wire.ListSessions{}),
+		newRequest(&wire.ListAcls{}),
 	}
 	visitDamagedStores(t, h.store, "alstx", func(damaged kv.Store, description string) {
 		machine, err := Open(damaged)
@@ -112,7 +120,7 @@ func TestReadOfADamagedLockSessionOrRuleIsCorrectOrFails(t *testing.T) {
 
 // openThenDamage returns a machine with the state of intact, whose store was replaced by damaged while it ran.
 func openThenDamage(intact *harness, damaged kv.Store) *harness {
-	h := openHarness(intact.t, intact.store, intact.bounds)
+	h := openHarness(intact.t, intact.store, intact.tx.Bounds)
 	h.store = damaged
 	return h
 }
@@ -120,7 +128,9 @@ func openThenDamage(intact *harness, damaged kv.Store) *harness {
 func TestReadOfADamagedFileIsCorrectOrFails(t *testing.T) {
 	for _, h := range []*harness{newHarness(t, 1), newFormat2Harness(t)} {
 		createEveryKind(h)
-		for _, request := range []*wire.GetFile{{Path: "/d/f"}, {Path: "/d/f", MetadataOnly: true}, {Path: "/d/f", CachedRevision: 3}, {Path: "/d/g"}} {
+		for _, request := range []*wire.GetFile{
+			{Path: "/d/f"}, {Path: "/d/f", MetadataOnly: true}, {Path: "/d/f", CachedRevision: 3}, {Path: "/d/g"},
+		} {
 			requireCorrectOrUnavailable(t, h, newRequest(request))
 		}
 	}
@@ -130,7 +140,8 @@ func requireCorrectOrUnavailable(t *testing.T, h *harness, request *wire.Request
 	t.Helper()
 	expected := formatMessage(h.Read(request, nil))
 	visitDamagedStores(t, h.store, "cf", func(damaged kv.Store, description string) {
-		if response := openThenDamage(h, damaged).Read(request, nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {
+		if response := openThenDamage(h, damaged).Read(request,
+			nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {
 			require.Equal(t, expected, formatMessage(response), description)
 		}
 	})
@@ -158,13 +169,15 @@ func TestReplayOfADamagedResultIsCorrectOrDiverges(t *testing.T) {
 	put.Id = &wire.RequestId{Key: "key"}
 	h.requireSuccess(put)
 	replay := func(store kv.Store) (Output, error) {
-		return openHarness(t, store, defaultBounds).Apply([]Entry{{Index: 9, Body: newLogEntry(nil, put)}}, testGatewayNonce)
+		return openHarness(t, store, txn.DefaultBounds).Apply([]Entry{{Index: 9, Body: newLogEntry(nil, put)}},
+			testGatewayNonce)
 	}
 	expected, err := replay(h.store.(*kv.MemoryStore).Clone())
 	require.NoError(t, err)
 	visitDamagedStores(t, h.store, "k", func(damaged kv.Store, description string) {
 		if actual, err := replay(damaged); err == nil && actual.Position.Checksum == expected.Position.Checksum {
-			require.Equal(t, formatMessage(expected.Results[0].Response), formatMessage(actual.Results[0].Response), description)
+			require.Equal(t, formatMessage(expected.Results[0].Response), formatMessage(actual.Results[0].Response),
+				description)
 		}
 	})
 }
@@ -190,14 +203,15 @@ func TestUpgradeComparesTheRecordsOfFormat2(t *testing.T) {
 func TestDigestDoesNotDependOnWhereFormat2WasOpened(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		running, reopened := newFormat2Harness(t), newFormat2Harness(t)
-		running.bounds, reopened.bounds = smallBounds, smallBounds
+		running.tx.Bounds, reopened.tx.Bounds = smallBounds, smallBounds
 		generator := logGenerator{t: t, model: newReferenceModel(1)}
 		const entryCount = 30
 		reopenIndex := rapid.IntRange(0, entryCount-1).Draw(t, "reopen index")
 		upgradeIndex := rapid.IntRange(reopenIndex, entryCount-1).Draw(t, "upgrade index")
 		for index := range entryCount {
 			entry := generator.drawEntry()
-			if generator.model.applyLogEntry(entry); index == reopenIndex {
+			generator.model.applyLogEntry(entry)
+			if index == reopenIndex {
 				reopened.reopen()
 			}
 			if index == upgradeIndex {
@@ -211,12 +225,13 @@ func TestDigestDoesNotDependOnWhereFormat2WasOpened(t *testing.T) {
 
 // If the newest record of a key is lost, the file store returns the previous one, which has a valid checksum.
 func TestReadOfAnOutdatedFileRecordFails(t *testing.T) {
-	deletion := newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/d/f"}}})
+	deletion := newRequest(
+		&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/d/f"}}})
 	for _, change := range []*wire.Request{newPutRequest("/d/f", []byte("new")), deletion} {
-		for _, kind := range []byte{kindFileContent, kindFileInfo} {
-			h, key := newHarness(t, 1), buildPathKey(nil, kind, "/d/f")
+		for _, kind := range []byte{codec.KindFileContent, codec.KindFileInfo} {
+			h, key := newHarness(t, 1), codec.BuildPathKey(nil, kind, "/d/f")
 			h.requireSuccess(newPutRequest("/d/f", []byte("old")))
-			outdated, err := readValue(h.store, key)
+			outdated, err := codec.ReadValue(h.store, key)
 			require.NoError(t, err)
 			h.requireSuccess(change)
 			batch := h.store.NewBatch()
@@ -224,10 +239,12 @@ func TestReadOfAnOutdatedFileRecordFails(t *testing.T) {
 			require.NoError(t, batch.Commit(0))
 			for _, request := range []*wire.Request{
 				newRequest(&wire.GetFile{Path: "/d/f"}), newRequest(&wire.GetFile{Path: "/d/f", MetadataOnly: true}),
-				newRequest(&wire.GetFile{Path: "/d/f", CachedRevision: 2}), newRequest(&wire.GetFiles{Paths: []string{"/d/f"}}),
+				newRequest(&wire.GetFile{Path: "/d/f", CachedRevision: 2}),
+				newRequest(&wire.GetFiles{Paths: []string{"/d/f"}}),
 				newRequest(&wire.ListDirectory{Path: "/d"}), newRequest(&wire.ReadTree{Path: "/d"}),
 			} {
-				require.Equal(t, wire.Code_UNAVAILABLE, h.Read(request, nil).Error.GetCode(), "kind %q, request %v", kind, request)
+				require.Equal(t, wire.Code_UNAVAILABLE, h.Read(request, nil).Error.GetCode(), "kind %q, request %v",
+					kind, request)
 			}
 			require.ErrorIs(t, h.Damage(), kv.ErrCorrupt)
 		}

@@ -1,0 +1,352 @@
+package groups
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/locks"
+	"github.com/rookline/lockcell/internal/core/state/sessions"
+	"github.com/rookline/lockcell/internal/core/state/slab"
+	"github.com/rookline/lockcell/internal/core/state/txn"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A shard group stores no assignment. The owner of a shard is the holder of its lock, and its next owner is a
+// waiter that AssignShards has queued for a worker. A release, the end of a session, a restore and the quota of
+// claims therefore treat shards like all other locks.
+//
+// Only AssignShards gives a worker a claim on a lock of its group, and at most one worker waits for a lock.
+
+// These limits are part of the state format.
+const (
+	// MaxGroupCount limits the groups of a cell.
+	MaxGroupCount       = 4096
+	maxGroupsPerSession = 64
+	MaxCordonsPerGroup  = 4096
+	maxPinsPerGroup     = 1024
+	maxFormerSizeCount  = 16
+	ShardsPerBlock      = 64
+	// MaxCordonAndPinCount applies to all groups together, because one entry can delete them all.
+	MaxCordonAndPinCount = 16384
+	// MaxClaimsAtJoin bounds the scan of checkNewWorker, which every command of an entry can repeat.
+	MaxClaimsAtJoin = 1024
+)
+
+// Table holds the shard groups and their workers.
+type Table struct {
+	tx       *txn.Txn
+	acl      *access.RuleTable
+	quotas   *access.QuotaTable
+	sessions *sessions.Table
+	locks    *locks.Table
+
+	byPath map[string]*group
+	// sorted is in order of path.
+	sorted           []*group
+	workersBySession map[uint64][]*worker
+	// These counts are sums over all groups.
+	shardCount, cordonAndPinCount         uint64
+	shardSettingsCount, shardFailureCount uint64
+	workerCount                           atomic.Int64
+	// unscanned holds the groups whose scannedCount may be below their shard count.
+	unscanned []*group
+	// crashes holds the slots of the crash table that are in use.
+	crashes map[uint32]crashRecord
+	// grantReason is the reason of the assignment that is adding a claim, and otherwise wire.Event_REQUESTED.
+	grantReason wire.Event_Cause
+	// version counts the changes since Open. It is not replicated.
+	version uint64
+	// key and value are scratch space.
+	key, value []byte
+}
+
+// NewTable returns an empty table. It must become the observer of Table.
+func NewTable(
+	tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table, locks *locks.Table,
+) *Table {
+	return &Table{
+		tx: tx, acl: acl, quotas: quotas, sessions: sessions, locks: locks,
+		byPath: map[string]*group{}, workersBySession: map[uint64][]*worker{}, crashes: map[uint32]crashRecord{},
+	}
+}
+
+// GroupSize holds the settings with which a joining worker must agree.
+type GroupSize struct{ ShardCount, MaxShardsPerWorker uint32 }
+
+// GroupSettings is a complete wire.GroupSettings.
+type GroupSettings struct {
+	GroupSize
+	MaxConcurrentMoves                         uint32
+	StartDelay, RebalanceDelay, ReleaseTimeout time.Duration
+	// PrepareTimeout has a record of its own.
+	PrepareTimeout time.Duration
+}
+
+// GroupTimes holds instants on the lease clock.
+type GroupTimes struct {
+	// The group is starting from StartedAt until StartEndsAt, and grants nothing before GrantsBeginAt.
+	StartedAt, GrantsBeginAt, StartEndsAt time.Duration
+	MembershipChangedAt                   time.Duration
+}
+
+type group struct {
+	path string
+	// principal last created or enlarged the group. It is empty before format 5.
+	principal string
+
+	// The record of tagGroup.
+	GroupSettings
+	GroupTimes
+	// epoch is the log index of the last ChangeGroup or AssignShards.
+	epoch                   uint64
+	moveCount, failureCount uint64
+	formerSizes             []GroupSize
+
+	// workers is in order of session ID.
+	workers []*worker
+	// cordons holds worker names, and labels after labelCordonPrefix.
+	cordons       map[string]bool
+	pins          map[uint32]string
+	grants        map[uint32]grantStatus
+	preparations  map[uint32]preparation
+	shardSettings map[uint32]shardSettings
+	shardFailures map[uint32]shardFailure
+
+	// successors holds the worker that waits for a shard. It is derived from the claims.
+	successors map[uint32]*worker
+	// The remaining fields serve reads, the planner and getChargedShardCount. blocks covers every claim of a worker
+	// and, between entries, every shard. From scannedCount on it can lack claims that are older than the shard.
+	blocks       []shardBlock
+	scannedCount uint32
+	version      uint64
+}
+
+// shardBlock has one bit for each of ShardsPerBlock shards.
+type shardBlock struct {
+	held, external uint64
+	// workerClaimCount counts the claims of workers on the shards of the block.
+	workerClaimCount int
+	// These are Table.version at the block's creation, at its last change, and at that of each shard.
+	// shardVersions is nil until the first change.
+	createdVersion, version uint64
+	shardVersions           *[ShardsPerBlock]uint64
+}
+
+// grantStatus is stored for a worker's grant unless it is zero.
+type grantStatus struct {
+	IsRevoked, IsFailed bool
+	RevokedAt           time.Duration
+	// The remaining fields are zero in format 3. FailedUntil is when the last report of a failure becomes outdated.
+	RevocationReason wire.Event_Cause
+	FailedUntil      time.Duration
+}
+
+type worker struct {
+	group     *group
+	sessionID uint64
+	session   slab.Reference
+
+	// The record of tagWorker.
+	name, value string
+	weight      uint32
+	// isPrivileged says that the worker joined without being subject to the access rules.
+	isPrivileged, isLeaving bool
+	joinedAt                time.Duration
+	joinedAtUnixUs          int64
+	// The worker is failing for failureBackoff, until failingUntil.
+	failingUntil, failureBackoff time.Duration
+	failureCount                 uint64
+	lastFailure                  string
+	// The rest of the record is absent in format 3.
+	host     string
+	labels   []string
+	prepares bool
+	// failedShards holds the shards for whose failures the worker is failing.
+	failedShards []uint32
+	// hasFailedOnlyToPrepare says that no shard of its own has failed since the worker became failing. It needs format
+	// 5.
+	hasFailedOnlyToPrepare bool
+
+	// crashKeys is derived from name and host.
+	crashKeys crashKeys
+	// Derived from the claims.
+	claimCount, heldCount uint32
+}
+
+func newGroup(path string) *group {
+	return &group{
+		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{},
+		preparations: map[uint32]preparation{}, shardSettings: map[uint32]shardSettings{},
+		shardFailures: map[uint32]shardFailure{},
+		successors:    map[uint32]*worker{}, GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
+	}
+}
+
+// searchGroup returns the index in t.sorted of the first group at or after path.
+func (t *Table) searchGroup(path string) int {
+	index, _ := slices.BinarySearchFunc(t.sorted, path,
+		func(g *group, path string) int { return cmp.Compare(g.path, path) })
+	return index
+}
+
+func (t *Table) insertGroup(g *group) {
+	t.byPath[g.path], t.sorted = g, slices.Insert(t.sorted, t.searchGroup(g.path), g)
+}
+
+func (t *Table) removeGroup(g *group) {
+	delete(t.byPath, g.path)
+	t.sorted, t.unscanned = deleteElement(t.sorted, g), deleteElement(t.unscanned, g)
+}
+
+func (t *Table) insertWorker(w *worker) {
+	w.crashKeys = newCrashKeys(w)
+	index, _ := w.group.searchWorker(w.sessionID)
+	w.group.workers = slices.Insert(w.group.workers, index, w)
+	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
+	slices.SortFunc(memberships, func(a, b *worker) int { return cmp.Compare(a.group.path, b.group.path) })
+	t.workersBySession[w.sessionID] = memberships
+	t.workerCount.Add(1)
+}
+
+func (t *Table) removeWorker(w *worker) {
+	index, _ := w.group.searchWorker(w.sessionID)
+	w.group.workers = slices.Delete(w.group.workers, index, index+1)
+	t.workersBySession[w.sessionID] = deleteElement(t.workersBySession[w.sessionID], w)
+	if len(t.workersBySession[w.sessionID]) == 0 {
+		delete(t.workersBySession, w.sessionID)
+	}
+	t.workerCount.Add(-1)
+}
+
+func deleteElement[T comparable](elements []T, deleted T) []T {
+	return slices.DeleteFunc(elements, func(element T) bool { return element == deleted })
+}
+
+func (t *Table) markChanged(g *group) {
+	t.version++
+	g.version = t.version
+}
+
+func (t *Table) markShardChanged(g *group, index uint32) {
+	t.markChanged(g)
+	block := &g.blocks[index/ShardsPerBlock]
+	if block.shardVersions == nil {
+		block.shardVersions = new([ShardsPerBlock]uint64)
+	}
+	block.version, block.shardVersions[index%ShardsPerBlock] = t.version, t.version
+}
+
+// reserveBlocks makes g.blocks cover shardCount shards.
+func (t *Table) reserveBlocks(g *group, shardCount uint32) {
+	for t.markChanged(g); g.getIndexLimit() < shardCount; {
+		g.blocks = append(g.blocks, shardBlock{createdVersion: t.version, version: t.version})
+	}
+}
+
+// trimBlocks removes the last blocks while they cover neither a shard nor a claim of a worker.
+func (g *group) trimBlocks() {
+	blockCount := len(g.blocks)
+	for (blockCount-1)*ShardsPerBlock >= int(g.ShardCount) && g.blocks[blockCount-1].workerClaimCount == 0 {
+		blockCount--
+	}
+	if blockCount == len(g.blocks) {
+		return
+	}
+	g.blocks = slices.Delete(g.blocks, blockCount, len(g.blocks))
+	g.scannedCount = min(g.scannedCount, g.getIndexLimit())
+	if 2*blockCount < cap(g.blocks) { // Neither a slice nor a map frees memory when it shrinks.
+		g.blocks, g.successors, g.grants = slices.Clone(g.blocks), maps.Collect(maps.All(g.successors)),
+			maps.Collect(maps.All(g.grants))
+		g.preparations, g.shardFailures = maps.Collect(maps.All(g.preparations)),
+			maps.Collect(maps.All(g.shardFailures))
+	}
+}
+
+// getIndexLimit returns the number of shards that g.blocks covers.
+func (g *group) getIndexLimit() uint32 { return uint32(len(g.blocks) * ShardsPerBlock) }
+
+// findShard returns nil unless path is a result of wire.GetShardPath for an existing group.
+func (t *Table) findShard(path []byte) (g *group, index uint32) {
+	start, scale := len(path), uint32(1)
+	for ; start > 0 && scale < wire.MaxShardCount && '0' <= path[start-1] && path[start-1] <= '9'; start-- {
+		index, scale = index+scale*uint32(path[start-1]-'0'), scale*10 //nolint:mnd // The index is decimal.
+	}
+	groupPath, isShard := bytes.CutSuffix(path[:start], []byte(wire.ShardsDirectory+"/"))
+	if digits := path[start:]; !isShard || len(digits) == 0 || len(digits) > 1 && digits[0] == '0' {
+		return nil, 0
+	}
+	return t.byPath[string(groupPath)], index
+}
+
+func (g *group) searchWorker(sessionID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(g.workers, sessionID,
+		func(w *worker, id uint64) int { return cmp.Compare(w.sessionID, id) })
+}
+
+// findWorker returns nil unless the session is a worker of g.
+func (g *group) findWorker(sessionID uint64) *worker {
+	if index, found := g.searchWorker(sessionID); found {
+		return g.workers[index]
+	}
+	return nil
+}
+
+func (t *Table) findGroup(path string) (*group, *wire.Error) {
+	if g := t.byPath[path]; g != nil {
+		return g, nil
+	}
+	return nil, wire.NewError(wire.Code_NOT_FOUND, "shard group %q does not exist", path)
+}
+
+// findGroupWorker also returns a worker whose session has ended but is not yet removed.
+func (t *Table) findGroupWorker(path string, sessionID uint64) (*worker, *wire.Error) {
+	g, err := t.findGroup(path)
+	if err != nil {
+		return nil, err
+	}
+	if w := g.findWorker(sessionID); w != nil {
+		return w, nil
+	}
+	return nil, wire.NewError(wire.Code_NOT_FOUND, "session %d is not a worker of shard group %q", sessionID, path)
+}
+
+// newCordonCheck returns a function that reports whether a worker of g is cordoned, or has lost the lock permission
+// under acl. It remembers the last principal, which the workers of a fleet usually share.
+func (t *Table) newCordonCheck(g *group, acl *access.Rules) func(*worker) bool {
+	var previous *sessions.Session
+	var isPermitted bool
+	return func(w *worker) bool {
+		if s := t.sessions.Get(w.session); !w.isPrivileged && (previous == nil || !s.HasPrincipalOf(previous)) {
+			previous = s
+			isPermitted = acl.IsPermitted(&logwire.Caller{Principal: string(t.sessions.GetPrincipal(s))}, g.path,
+				wire.PermissionLock)
+		}
+		return g.hasCordonOf(w) || !w.isPrivileged && !isPermitted
+	}
+}
+
+// getShardLimit returns how many claims a worker of g may have, apart from pinned shards.
+func (t *Table) getShardLimit(g *group) uint32 {
+	return min(cmp.Or(g.MaxShardsPerWorker, t.tx.Bounds.MaxClaimsPerSession), t.tx.Bounds.MaxClaimsPerSession)
+}
+
+// isUnresponsive is true once half of the lease of w has passed, because clients renew after a third. The worker has
+// probably crashed.
+func (t *Table) isUnresponsive(w *worker) bool {
+	s := t.sessions.Get(w.session)
+	return s.IsRevoked || s.Deadline-t.tx.Header.LeaseClock < s.GetLease()/2
+}
+
+// GetReservedShardCount returns for how many shards all groups together have memory.
+func (t *Table) GetReservedShardCount() (shardCount int) {
+	for _, g := range t.sorted {
+		shardCount += cap(g.blocks) * ShardsPerBlock
+	}
+	return shardCount
+}

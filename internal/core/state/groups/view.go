@@ -1,0 +1,190 @@
+package groups
+
+import (
+	"maps"
+	"time"
+)
+
+// maxShardsPerViewStep keeps Apply waiting for about as many lookups as a page of a listing has.
+const maxShardsPerViewStep = 1024
+
+// GroupVersion identifies a state of a group within one Machine.
+type GroupVersion struct {
+	Path    string
+	Version uint64
+	// IndexLimit exceeds the index of every shard, and of every claim of a worker.
+	IndexLimit uint32
+}
+
+// GroupView is what the planner knows of a group, apart from its shards.
+type GroupView struct {
+	GroupVersion
+	GroupSettings
+	GroupTimes
+	LeaseClock time.Duration
+	// Epoch belongs in an AssignShards that is based on this view.
+	Epoch uint64
+	// ShardLimit is the effective MaxShardsPerWorker.
+	ShardLimit int
+	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
+	FreeClaimCount int
+	// HasFormat4 says that assignments may have an action and a reason.
+	HasFormat4 bool
+	// HasFormat5 says that the suspects of a failure count only while they are workers.
+	HasFormat5 bool
+	// BadWorkerID, unless it is 0, is the session of the one worker that explains why all shards have failed.
+	BadWorkerID uint64
+	// Workers is in order of session ID, and thus of the creation of their sessions.
+	Workers []WorkerView
+	Pins    map[uint32]string
+
+	blockVersions []uint64
+}
+
+// WorkerView is a worker in a GroupView.
+type WorkerView struct {
+	SessionID uint64
+	Name      string
+	// NameHash and HostHash are hashes of Name and of the host that differ between groups. HostHash is 0 without a
+	// host.
+	NameHash, HostHash uint64
+	Weight             int
+	// ClaimCount counts the shards that the worker holds or waits for. Its session can have FreeClaimCount more.
+	ClaimCount, FreeClaimCount int
+	JoinedAt, RenewedAt        time.Duration
+	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
+	IsUnresponsive, IsEnding bool
+	IsLeaving, IsCordoned    bool
+	// IsNew says that the worker joined less than half a lease ago, so IsUnresponsive cannot yet show a crash.
+	IsNew bool
+	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
+	IsFailing, IsInCrashBackoff bool
+	// That backoff follows CrashCount crashes under CrashHash, which is NameHash or HostHash. The count is 0 before
+	// format 5.
+	CrashHash, CrashCount uint64
+	// FailingUntil is when IsFailing ends or last ended. HasFailedOnlyToPrepare says that none of its own shards caused
+	// that.
+	FailingUntil           time.Duration
+	HasFailedOnlyToPrepare bool
+	// Prepares says that the worker answers SHARD_PREPARE.
+	Prepares bool
+}
+
+// ShardView is the state of one shard.
+type ShardView struct {
+	// Owner and Successor are the session IDs of the workers that hold and wait for the lock, or 0.
+	Owner, Successor uint64
+	// Sequencer is that of the holder, also if that is not a worker.
+	Sequencer uint64
+	grantStatus
+	shardSettings
+	// Preparation and Failure are zero if the shard has none.
+	Preparation preparation
+	Failure     shardFailure
+	// HasExternalClaim says that a session which is not a worker holds or waits for the lock.
+	HasExternalClaim bool
+}
+
+// HasWorkers reports whether any group has a worker. It is safe for concurrent use with entries.
+func (t *Table) HasWorkers() bool { return t.workerCount.Load() > 0 }
+
+// AppendVersions appends the groups that have a worker, in order of path.
+func (t *Table) AppendVersions(versions []GroupVersion) []GroupVersion {
+	for _, g := range t.sorted {
+		if len(g.workers) > 0 {
+			versions = append(versions, GroupVersion{g.path, g.version, g.getIndexLimit()})
+		}
+	}
+	return versions
+}
+
+// StepView passes a bounded number of changed shards to setShard, and fills view if no other has changed.
+// isAvailable is false if the group is absent or its locks are still being scanned.
+func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isComplete, isAvailable bool) {
+	g := t.byPath[view.Path]
+	if g == nil || g.scannedCount < g.ShardCount {
+		return false, false
+	}
+	view.blockVersions = append(view.blockVersions, make([]uint64, max(len(g.blocks)-len(view.blockVersions), 0))...)
+	readCount := 0
+	for blockIndex, knownVersion := range view.blockVersions {
+		var block shardBlock // A group that was deleted and created again can have fewer blocks.
+		if blockIndex < len(g.blocks) {
+			block = g.blocks[blockIndex]
+		}
+		if block.version == knownVersion {
+			continue
+		}
+		if readCount >= maxShardsPerViewStep {
+			return false, true
+		}
+		view.blockVersions[blockIndex] = block.version
+		isReplaced := block.version == 0 || block.createdVersion > knownVersion
+		for offset := range ShardsPerBlock {
+			if index := uint32(blockIndex*ShardsPerBlock + offset); isReplaced ||
+				block.shardVersions[offset] > knownVersion {
+				setShard(index, t.getShardView(g, index, block))
+				readCount++
+			}
+		}
+	}
+	t.fillGroupView(g, view)
+	return true, true
+}
+
+func (t *Table) getShardView(g *group, index uint32, block shardBlock) ShardView {
+	if index >= g.getIndexLimit() {
+		return ShardView{} // Format 4 can keep a failure of this shard, but no block would show its removal.
+	}
+	bit := uint64(1) << (index % ShardsPerBlock)
+	shard := ShardView{
+		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: g.preparations[index],
+		Failure: g.shardFailures[index], HasExternalClaim: block.external&bit != 0,
+	}
+	if successor := g.successors[index]; successor != nil {
+		shard.Successor = successor.sessionID
+	}
+	if block.held&bit != 0 {
+		var owner *worker
+		owner, shard.Sequencer = t.findShardOwner(g, index)
+		if owner != nil {
+			shard.Owner = owner.sessionID
+		}
+	}
+	return shard
+}
+
+func (t *Table) fillGroupView(g *group, view *GroupView) {
+	h, isCordoned := &t.tx.Header, t.newCordonCheck(g, t.acl.GetCurrent())
+	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes,
+		h.LeaseClock
+	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(t.getShardLimit(g)), maps.Clone(g.pins)
+	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims),
+		uint64(g.ShardCount)))
+	if t.tx.IsRefusingAcquires() {
+		view.FreeClaimCount = 0
+	}
+	view.HasFormat4, view.HasFormat5, view.Workers = t.tx.HasFormat4(), t.tx.HasFormat5(), view.Workers[:0]
+	if view.HasFormat5 {
+		_, view.BadWorkerID = t.sampleFailures(g, g.ShardCount)
+	}
+	for _, w := range g.workers {
+		s, crash := t.sessions.Get(w.session), t.findCrashBackoff(w)
+		view.Workers = append(view.Workers, WorkerView{
+			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
+			HostHash: w.crashKeys[1], RenewedAt: s.GetLastRenewalTime(),
+			ClaimCount: int(w.claimCount), FreeClaimCount: t.locks.GetFreeClaimCount(s),
+			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
+			IsUnresponsive: t.isUnresponsive(w), IsEnding: s.IsRevoked || s.Deadline <= h.LeaseClock,
+			IsNew:     h.LeaseClock < w.joinedAt+s.GetLease()/2,
+			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: crash.endsAt != 0, CrashHash: crash.key,
+			CrashCount:   crash.crashCount,
+			FailingUntil: w.failingUntil, HasFailedOnlyToPrepare: w.hasFailedOnlyToPrepare,
+		})
+	}
+}
+
+// IsStuck reports whether the grant was revoked at least releaseTimeout before now.
+func (s grantStatus) IsStuck(now, releaseTimeout time.Duration) bool {
+	return s.IsRevoked && now >= s.RevokedAt+releaseTimeout
+}

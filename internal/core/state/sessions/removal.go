@@ -1,0 +1,68 @@
+package sessions
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/slab"
+	"github.com/rookline/lockcell/internal/core/state/txn"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// CountRecords returns the number of claims, ephemeral files and results of s.
+func (s *Session) CountRecords() int {
+	return int(s.ClaimCount) + int(s.EphemeralFileCount) + int(s.ResultCount)
+}
+
+// GetEndCause returns why s has ended, if it has.
+func (s *Session) GetEndCause() wire.Event_Cause {
+	switch {
+	case s.endCause != 0:
+		return wire.Event_Cause(s.endCause)
+	case s.IsRevoked:
+		return wire.Event_SESSION_REVOKED
+	default:
+		return wire.Event_SESSION_EXPIRED
+	}
+}
+
+// FindRemovable prefers a session that has had no step yet.
+func (t *Table) FindRemovable() slab.Reference {
+	if due := t.FindDue(); due != slab.None {
+		return due
+	}
+	refresh := func(due slab.Timer) (slab.Timer, bool) { return due, t.Get(due.Target).ID == due.ID }
+	return t.removalOrder.FindDue(txn.UnlimitedWork, refresh)
+}
+
+// Delete deletes a session that owns nothing, and has no record of KindEndedSession.
+func (t *Table) Delete(r slab.Reference) {
+	s := t.Get(r)
+	key, value := t.encodeSession(s)
+	t.tx.Writes.Remove(key, codec.HashRecord(key, value))
+	t.key = codec.BuildNumberKey(t.key, codec.KindSessionLease, s.ID)
+	t.tx.Writes.Delete(t.key)
+	t.releaseRenewalRecord(s.latestRenewal)
+	t.remove(r)
+	t.tx.Header.SessionCount--
+}
+
+// SetEndCause ends s by a close or a restore. Its removal must follow at once.
+func (s *Session) SetEndCause(cause wire.Event_Cause) { s.endCause = uint8(cause) }
+
+// DeferRemoval stores that the session r has ended, so that later entries continue its removal.
+func (t *Table) DeferRemoval(r slab.Reference) {
+	s := t.Get(r)
+	s.Deadline, s.endCause = 0, uint8(s.GetEndCause())
+	t.writeSessionLease(s)
+	t.key = codec.BuildNumberKey(t.key, codec.KindEndedSession, s.ID)
+	t.value = codec.AppendNumbers(t.value[:0], uint64(s.endCause), uint64(s.CountRecords()))
+	t.tx.Writes.Set(t.key, t.value)
+	t.removalOrder.Add(slab.Timer{Deadline: time.Duration(s.CountRecords()), ID: s.ID, Target: r})
+}
+
+// EndDeferredRemoval deletes the record that DeferRemoval has stored for s.
+func (t *Table) EndDeferredRemoval(s *Session) {
+	t.key = codec.BuildNumberKey(t.key, codec.KindEndedSession, s.ID)
+	t.tx.Writes.Delete(t.key)
+}
