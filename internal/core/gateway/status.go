@@ -92,13 +92,20 @@ func isOnlyRoleChanged(previous, next *wire.GatewayStatus) bool {
 
 // Close refuses further requests, and ends the open reads.
 func (g *Gateway) Close() {
-	g.isClosing, g.openReadError = true, shutdownError
+	g.isClosing = true
 	g.SetStatus(g.status)
+	g.EndOpenReads()
+}
+
+// EndOpenReads ends and refuses all watches and lock waits, for a planned stop. Other requests are still served.
+func (g *Gateway) EndOpenReads() {
+	g.openReadError = shutdownError
 	g.visitOpenReads(g.schedule)
 }
 
 func (g *Gateway) trackOutage() {
 	switch {
+	case g.openReadError == shutdownError:
 	case g.status.Serving && !g.status.Stale:
 		g.outageDeadline, g.openReadError = 0, nil
 	case g.outageDeadline == 0:
