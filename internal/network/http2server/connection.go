@@ -40,6 +40,7 @@ const (
 	initialWindowBytes = 65535
 	headerTableBytes   = 4096
 	maxWindowBytes     = math.MaxInt32
+	maxStreamID        = math.MaxInt32
 )
 
 // Output queues bytes for the client. Its Write neither blocks nor fails.
@@ -69,7 +70,7 @@ type Connection struct {
 	// sendWindowBytes is for the connection, and streamWindowBytes is the client's setting for each new stream.
 	sendWindowBytes, streamWindowBytes int64
 
-	hasSettings, isGoingAway bool
+	hasSettings, isShutdownAnnounced, isGoingAway bool
 }
 
 // NewConnection writes the server's settings to output. The caller has read Preface.
@@ -115,6 +116,15 @@ func (c *Connection) NextChangedStream() *Stream {
 	stream.isChanged = false
 	c.changed = slices.Delete(c.changed, 0, 1)
 	return stream
+}
+
+// AnnounceShutdown tells the client to use another connection, but still accepts the streams that it has sent meanwhile
+// (RFC 9113, section 6.8). GoAway should follow before the socket is closed.
+func (c *Connection) AnnounceShutdown() {
+	if !c.isShutdownAnnounced && !c.isGoingAway {
+		c.isShutdownAnnounced = true
+		_ = c.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil)
+	}
 }
 
 // GoAway tells the client to use another connection. The open streams continue, and new ones are refused.

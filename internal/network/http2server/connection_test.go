@@ -247,7 +247,7 @@ func TestTrailersAfterTheResponseKeepTheConnection(t *testing.T) {
 	stream.Release()
 	c.exchangeFrames()
 	c.writeFields(1, true, "checksum", "1")
-	require.Equal(t, []string{"RST_STREAM 1 STREAM_CLOSED"}, c.exchangeFrames())
+	require.Empty(t, c.exchangeFrames())
 	require.Equal(t, "1", c.openStream(3, true, "checksum", "1").Request.Header.Get("Checksum"))
 }
 
@@ -263,5 +263,43 @@ func TestSmallBodyPrecedesBlockedLargeBodies(t *testing.T) {
 	c.connection.ResumeWriters()
 	for _, expectedID := range []uint32{5, 7, 1, 3} {
 		require.Equal(t, expectedID, c.connection.NextChangedStream().id)
+	}
+}
+
+func TestClosedStreamIsNotResetAgain(t *testing.T) {
+	for expectedFrame, closeStream := range map[string]func(c *testClient){
+		"WINDOW_UPDATE 1 2147221503": func(c *testClient) {
+			stream := c.openStream(1, false)
+			stream.WriteHeader(http.StatusForbidden, nil, true)
+			stream.Release()
+		},
+		"RST_STREAM 1 NO_ERROR": func(c *testClient) {
+			stream := c.openStream(1, false, "expect", "100-continue")
+			stream.WriteHeader(http.StatusForbidden, nil, true)
+			stream.Release()
+		},
+		"RST_STREAM 1 REFUSED_STREAM": func(c *testClient) {
+			c.connection.GoAway()
+			c.writeRequest(1, false)
+		},
+		"RST_STREAM 1 PROTOCOL_ERROR": func(c *testClient) {
+			c.openStream(1, false, "content-length", "1")
+			c.writeData(1, false, 2)
+		},
+		"RST_STREAM 1 STREAM_CLOSED": func(c *testClient) {
+			c.openStream(1, true)
+			c.writeData(1, false, 1)
+		},
+	} {
+		c := newTestClient(t)
+		closeStream(c)
+		require.Contains(t, c.exchangeFrames(), expectedFrame)
+		c.writeData(1, false, maxFrameBytes)
+		c.writeData(1, false, maxFrameBytes)
+		c.check(c.framer.WriteWindowUpdate(1, 0))
+		c.writeFields(1, true, "checksum", "1")
+		frames := c.exchangeFrames()
+		require.Len(t, frames, 1, expectedFrame)
+		require.Contains(t, frames[0], "WINDOW_UPDATE 0 ", "the discarded data returns its window")
 	}
 }

@@ -22,7 +22,9 @@ func (c *Connection) readFrame() error {
 	if err := c.checkFrameOrder(header); err != nil {
 		return err
 	}
-	isLateHeader := header.Type == http2.FrameHeaders && header.StreamID <= c.lastStreamID && c.streams[header.StreamID] == nil
+	stream := c.streams[header.StreamID]
+	isClosed := header.StreamID <= c.lastStreamID && (stream == nil || stream.isReset)
+	isLateHeader := header.Type == http2.FrameHeaders && isClosed && stream == nil
 	if header.Type == http2.FrameHeaders {
 		c.lastStreamID = max(c.lastStreamID, header.StreamID)
 	}
@@ -36,7 +38,10 @@ func (c *Connection) readFrame() error {
 		return errProtocol
 	}
 	if failure, isOfStream := errors.AsType[http2.StreamError](err); isOfStream {
-		c.resetStream(failure.StreamID, failure.Code)
+		// The client may have sent the frame before it saw the end of the stream (RFC 9113, section 5.1).
+		if !isClosed {
+			c.resetStream(failure.StreamID, failure.Code)
+		}
 		return nil
 	}
 	return err

@@ -87,7 +87,7 @@ func (s *Stream) WriteHeader(statusCode int, header http.Header, isLast bool) {
 	if s.isReset {
 		return
 	}
-	s.expectsContinue, s.isResponseEnded = false, isLast
+	s.hasWrittenHeader, s.isResponseEnded = true, isLast
 	encoder := headerEncoders.Get().(*headerEncoder)
 	defer headerEncoders.Put(encoder)
 	block, framer := encoder.encode(statusCode, header), s.connection.framer

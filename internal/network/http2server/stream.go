@@ -31,10 +31,10 @@ type Stream struct {
 	unreadBody []byte
 	// missingBodyBytes is what remains of Content-Length, or -1 without that field.
 	missingBodyBytes int64
-	// expectsContinue says that the client waits for status 100 before it sends the body.
+	// expectsContinue says that the client sends no body, because it has not had status 100.
 	expectsContinue bool
 
-	isRequestEnded, isResponseEnded, isReset bool
+	isRequestEnded, hasWrittenHeader, isResponseEnded, isReset bool
 	// These two are set while the stream is in Connection.changed and Connection.blocked.
 	isChanged, isBlocked bool
 	// unwrittenBytes is the size of the remainder of the latest WriteBody.
@@ -110,7 +110,7 @@ func (s *Stream) countBody(sizeBytes int, isLast bool) error {
 			return newStreamError(s.id, http2.ErrCodeProtocol)
 		}
 	}
-	s.isRequestEnded = isLast
+	s.isRequestEnded, s.expectsContinue = isLast, false
 	s.markChanged()
 	return nil
 }
@@ -120,7 +120,8 @@ func (s *Stream) ReadBody(destination []byte) (int, error) {
 	if s.isReset {
 		return 0, ErrReset
 	}
-	if s.expectsContinue {
+	if s.expectsContinue && !s.hasWrittenHeader {
+		s.expectsContinue = false
 		s.WriteHeader(http.StatusContinue, nil, false)
 	}
 	byteCount := copy(destination, s.unreadBody)
@@ -164,7 +165,7 @@ func (s *Stream) WriteBody(data []byte, isLast bool) (remainder []byte) {
 	return data
 }
 
-// Release ends the caller's use of the stream. It resets an incomplete response, and stops an unneeded request body.
+// Release ends the caller's use of the stream. It resets an incomplete response, and discards the rest of the request.
 // NextChangedStream can still return the stream once.
 func (s *Stream) Release() {
 	c := s.connection
@@ -176,8 +177,12 @@ func (s *Stream) Release() {
 		return
 	case !s.isResponseEnded:
 		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeInternal)
-	case !s.isRequestEnded:
+	case s.isRequestEnded:
+	case s.expectsContinue:
 		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
+	default:
+		// A reset would be valid too, but curl 7.88 and Java 17 then lose the response.
+		_ = c.framer.WriteWindowUpdate(s.id, maxWindowBytes-receiveWindowBytes)
 	}
 	s.close()
 }
