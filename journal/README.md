@@ -94,9 +94,10 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 - [http-adapter](http-adapter.md): The HTTP adapter parses strictly.
 - [http-lock-wait](http-lock-wait.md): A waiting acquire is one HTTP request.
-- [http-client-protocol](http-client-protocol.md): HTTP is a full client protocol.
+- [http-client-protocol](http-client-protocol.md): HTTP is a full client protocol. **Partly superseded** by [http-version-and-planned-stops](http-version-and-planned-stops.md).
 - [http-overload](http-overload.md): An HTTP fleet that overloads the cell. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
 - [http-on-socket-loops](http-on-socket-loops.md): HTTP/2 runs on the socket loops.
+- [http-version-and-planned-stops](http-version-and-planned-stops.md): HTTP/2 is preferred, and a planned stop finishes HTTP requests.
 
 ## Shard groups
 

@@ -112,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	select {
 	case <-ctx.Done():
-		s.retire(running)
+		s.retire(running, ports.http)
 	case <-running.Done():
 	}
 	s.service.Close()

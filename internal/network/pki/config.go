@@ -26,8 +26,8 @@ func (c *Credentials) GatewayConfig() *tls.Config {
 // certificate, such as a health probe, for which IdentifyClient returns an empty principal.
 func (c *Credentials) HTTPConfig() *tls.Config {
 	config := c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
-	// HTTP/1.1 is preferred because curl offers both, and HTTP/2 would change the case of the headers that it prints.
-	config.NextProtos = []string{"http/1.1", "h2"}
+	// The order of the server decides, and most clients of HTTP/2 cannot offer it alone.
+	config.NextProtos = []string{"h2", "http/1.1"}
 	return config
 }
 

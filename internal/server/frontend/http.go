@@ -17,8 +17,9 @@ type httpConnection struct {
 	handler  http.Handler
 	// ctx has the values of the connection, and never ends.
 	ctx context.Context
-	// lacksCertificate makes c end after its first request, or after transport.SetupTimeout.
+	// lacksCertificate makes c end after its first requests, or after transport.SetupTimeout.
 	lacksCertificate bool
+	isHTTP1Active    atomic.Bool
 	// replaceableAt is set only in the connectionReserve.
 	replaceableAt atomic.Pointer[time.Time]
 }
@@ -72,7 +73,7 @@ func (o *httpOrigin) serveRequest(writer http.ResponseWriter, request *http.Requ
 	if c.loop.service.getSnapshot().hello.Status.GetIsPrimary() {
 		writer.Header().Set(apijson.HeaderPrimary, "true")
 	}
-	if c.servesOneRequest() && request.ProtoMajor == 1 {
+	if request.ProtoMajor == 1 && (c.servesOneRequest() || c.loop.service.IsDrainingHTTP()) {
 		writer.Header().Set("Connection", "close")
 	}
 	if c.accepted.isOverLimit {

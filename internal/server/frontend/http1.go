@@ -58,9 +58,12 @@ func (h *http1Server) getContext(_ context.Context, socket net.Conn) context.Con
 }
 
 func (h *http1Server) trackState(socket net.Conn, state http.ConnState) {
+	value, _ := h.connections.Load(socket)
+	c := value.(*httpConnection)
+	c.setHTTP1Active(state == http.StateActive)
 	if state == http.StateClosed {
-		c, _ := h.connections.LoadAndDelete(socket)
-		c.(*httpConnection).release()
+		h.connections.Delete(socket)
+		c.release()
 	}
 }
 

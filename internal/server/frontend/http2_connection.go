@@ -8,6 +8,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
+// maxAnonymousRequestCount bounds the requests of a connection without a client certificate. It exceeds 1 because
+// Java 17 fails a request whose response follows a GOAWAY frame. The sweep closes such a connection once it is idle.
+const maxAnonymousRequestCount = 16
+
 // http2Connection is what a connection of a socket loop has if its protocol is HTTP/2. It belongs to that loop.
 type http2Connection struct {
 	*httpConnection
@@ -15,7 +19,8 @@ type http2Connection struct {
 	protocol      *http2server.Connection
 	remoteAddress string
 	// tlsState is nil without TLS.
-	tlsState *tls.ConnectionState
+	tlsState     *tls.ConnectionState
+	requestCount int
 }
 
 // startHTTP2 passes c, whose preface has been read, to its loop.
@@ -69,7 +74,7 @@ func (c *http2Connection) cancelRequests() {
 	c.runChangedStreams()
 }
 
-// closeIfIdle follows Config.IdleTimeout without input. The client of a watch need not send any.
+// closeIfIdle closes c unless it has a request. The client of a watch need not send any.
 func (c *http2Connection) closeIfIdle() {
 	if c.protocol.HasStreams() {
 		c.idleDuration = 0

@@ -47,9 +47,13 @@ func (c *http2Connection) startExchange(stream *http2server.Stream) {
 	request.RemoteAddr, request.TLS, request.Body = c.remoteAddress, c.tlsState, http2Body{e}
 	*request = *request.WithContext(e.ctx)
 	stream.Owner = e
-	if c.servesOneRequest() {
+	c.requestCount++
+	if c.accepted.isOverLimit || c.lacksCertificate && c.requestCount >= maxAnonymousRequestCount {
 		c.protocol.GoAway()
+	} else if c.loop.service.IsDrainingHTTP() {
+		c.protocol.AnnounceShutdown() // The loop may not have had c at the start of the drain.
 	}
+	c.loop.service.httpDrain.requestCount.Add(1)
 	e.coroutine = c.loop.service.coroutines.Create(e.runHandler)
 	e.resume()
 }
@@ -68,6 +72,7 @@ func (e *http2Exchange) runHandler() {
 }
 
 func (e *http2Exchange) releaseStream() {
+	defer e.loop.service.httpDrain.requestCount.Add(-1)
 	e.cancel()
 	if e.isOnLoop {
 		e.coroutine = nil

@@ -136,6 +136,10 @@ func (s *Service) ExecuteAll(ctx context.Context, requests []*wire.Request, call
 		refuseAll(wire.Code_INVALID_ARGUMENT, "the operation requires a stream or a framed connection")
 		return
 	}
+	if s.httpDrain.isClosing.Load() {
+		refuseAll(wire.Code_UNAVAILABLE, "the replica is shutting down")
+		return
+	}
 	if origin.isLimited(requests[0]) {
 		if err := s.http1Requests.acquire(ctx, caller.GetPrincipal()); err != nil {
 			refuseAll(wire.Code_UNAVAILABLE, "the request ended before it was admitted")

@@ -49,6 +49,7 @@ type Service struct {
 	verifications sync.Map
 	// unsentHTTPCalls has a key for each httpCall whose handler is writing a charged response.
 	unsentHTTPCalls sync.Map
+	httpDrain       httpDrain
 
 	// ctx ends when Close has drained the requests.
 	ctx      context.Context
@@ -98,12 +99,13 @@ func (s *Service) logWarning(message string, arguments ...any) {
 // Close rejects new requests, ends open reads, waits up to a second for the requests in flight,
 // and then closes the listeners given to Serve and all framed connections.
 func (s *Service) Close() {
+	s.httpDrain.isClosing.Store(true)
 	s.Post(func(core *gateway.Gateway) {
 		s.isClosing = true
 		core.Close()
 	})
 	for start := time.Now(); time.Since(start) < drainTimeout && s.ctx.Err() == nil; time.Sleep(pollInterval) {
-		if current := s.getSnapshot(); current.isClosing && current.Load == (gateway.Load{}) {
+		if current := s.getSnapshot(); current.isClosing && current.Load == (gateway.Load{}) && !s.HasHTTPRequests() {
 			break
 		}
 		s.config.Poller.Wake()

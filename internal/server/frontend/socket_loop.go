@@ -99,6 +99,9 @@ func (l *socketLoop) readSockets() {
 
 func (l *socketLoop) close() {
 	for c := range l.connections {
+		if c.http2 != nil {
+			c.http2.protocol.GoAway() // The client may repeat the streams that were not read.
+		}
 		c.socket.Flush()
 		c.close()
 	}

@@ -29,6 +29,8 @@ type Service interface {
 	Stream(ctx context.Context, request *wire.Request, caller *logwire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error) error
 	// LeaveLoop moves the calling handler, whose request has ctx, from a socket loop to a goroutine of its own.
 	LeaveLoop(ctx context.Context)
+	// IsDrainingHTTP reports whether the replica waits for the end of its requests in order to stop.
+	IsDrainingHTTP() bool
 }
 
 // Config configures NewHandler.

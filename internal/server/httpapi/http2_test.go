@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
-func TestHTTP2IsOptionalAndAuthenticated(t *testing.T) {
+func TestHTTP2IsPreferredAndAuthenticated(t *testing.T) {
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
 	address := cell.Replicas[0].HTTPAddress
 	credentials, err := pki.Load(cell.Authority.Issue("worker", pki.RoleClient))
@@ -23,10 +24,12 @@ func TestHTTP2IsOptionalAndAuthenticated(t *testing.T) {
 		return &tls.Dialer{Config: config}
 	}
 
-	connection, err := newDialer("h2", "http/1.1").DialContext(t.Context(), "tcp", address)
-	require.NoError(t, err)
-	defer connection.Close()
-	require.Equal(t, "http/1.1", connection.(*tls.Conn).ConnectionState().NegotiatedProtocol)
+	for offer, expected := range map[string]string{"h2 http/1.1": "h2", "http/1.1": "http/1.1", "": ""} {
+		connection, err := newDialer(strings.Fields(offer)...).DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		require.Equal(t, expected, connection.(*tls.Conn).ConnectionState().NegotiatedProtocol)
+		require.NoError(t, connection.Close())
+	}
 
 	// The scheme is http if a TLS tunnel carries the requests of a client without TLS.
 	for _, scheme := range []string{"https://", "http://"} {
@@ -52,6 +55,9 @@ func TestOverHTTP2(t *testing.T) {
 	t.Run("watches", TestWatchResumesAfterWholeRevisions)
 	t.Run("origins", TestOtherOriginsAreRefused)
 	t.Run("certificates", TestCertificatesAndAccessRules)
+	t.Run("stop during a write", TestGracefulStopFinishesAWriteThatHasBegun)
+	t.Run("stop under load", TestGracefulStopFailsNoWriteOfABusyClient)
+	t.Run("stop during a lock wait", TestGracefulStopAnswersALockWaitAndKeepsItsWaiter)
 }
 
 func TestOnlyThePrimaryMarksItsResponses(t *testing.T) {

@@ -129,6 +129,8 @@ func (f serviceFunc) ExecuteAll(ctx context.Context, requests []*wire.Request, _
 
 func (serviceFunc) LeaveLoop(context.Context) {}
 
+func (serviceFunc) IsDrainingHTTP() bool { return false }
+
 func (serviceFunc) Stream(context.Context, *wire.Request, *logwire.Caller, time.Duration, func(*wire.Response) error) error {
 	panic("unexpected watch")
 }

@@ -30,6 +30,8 @@ const (
 
 var relayOnlyError = wire.NewError(wire.Code_UNAVAILABLE, "only another replica can report the grant while this one is far behind")
 
+var stoppingError = wire.NewError(wire.Code_UNAVAILABLE, "this replica is stopping")
+
 // lockWait is an acquire with wait_ms. It is a series of attempts, nearly always one. An attempt
 // joins the wait queue, waits, and withdraws: one mutation that either removes the waiter or reports
 // that it was granted. A grant is never released here, because another copy of the request may have
@@ -121,7 +123,9 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
 			w.acquire.GetSessionId(), w.acquire.GetPath(), maxProxiedWait)
 	}
-	if failure := response.GetError(); (failure.GetCode() == wire.Code_OVERLOADED || failure == relayOnlyError) && ctx.Err() == nil {
+	failure := response.GetError()
+	isRefused := failure.GetCode() == wire.Code_OVERLOADED || failure == relayOnlyError || failure == stoppingError
+	if isRefused && ctx.Err() == nil {
 		// The acquire may have resumed an earlier waiter, so a withdrawal would not leave the request without effect.
 		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "session %d still awaits lock %q, but %s; repeat the request",
 			w.acquire.GetSessionId(), w.acquire.GetPath(), failure.GetMessage())
@@ -150,7 +154,8 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 
 // waitForGrant returns when the session is no longer a waiter, ctx ends, or the replica has had no
 // primary for outageTimeout. After a shorter outage the session keeps its position in the queue.
-// It returns relayOnlyError if the replica has answered reads but refused the wait for outageTimeout.
+// It returns relayOnlyError if the replica has answered reads but refused the wait for outageTimeout, and
+// stoppingError at a planned stop.
 func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 	for refusedFor := time.Duration(0); ; refusedFor += retryDelay {
 		startTime := time.Now()
@@ -158,6 +163,9 @@ func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 		response := w.submit(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}})
 		if ctx.Err() != nil || response.GetError().GetCode() != wire.Code_UNAVAILABLE {
 			return response
+		}
+		if w.service.IsDrainingHTTP() {
+			return &wire.Response{Error: stoppingError}
 		}
 		if time.Since(startTime) > outageTimeout {
 			refusedFor = 0 // The replica had accepted this wait.
