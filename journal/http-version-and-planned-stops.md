@@ -12,7 +12,7 @@ Reversing the order was expected to be the whole fix. Real clients then showed t
 |---|---|---|
 | Chromium, with a client certificate | The status page worked | |
 | curl 7.88 and Java 17.0.15, with a body over the limit | curl exited with 92, and Java timed out. Both lose a response that `RST_STREAM` with `NO_ERROR` follows | The server opens the stream's window and discards the body. That needs no state |
-| Java, without a certificate | Every probe failed with "GOAWAY received", because that frame preceded the one permitted response | The sweep closes such a connection once it is idle |
+| Java, without a certificate | Every probe failed with "GOAWAY received", because that frame preceded the one permitted response | The sweep closes such a connection once it is silent. Closing it as soon as it had no stream cut off a discarded upload |
 | Java, with 300 watches | 50 failed with "too many concurrent streams" | Documented. A higher limit would only move the failure, and costs memory |
 
 The server also answered each late frame of a closed stream with another reset, which section 5.1 of RFC 9113 forbids. It now discards them.

@@ -76,7 +76,7 @@ func (l *socketLoop) maybeSweep() {
 		}
 		c.idleDuration += interval
 		switch {
-		case c.http2 != nil && (c.idleDuration > idleTimeout || c.http2.lacksCertificate && c.http2.requestCount > 0):
+		case c.http2 != nil && (c.idleDuration > idleTimeout || c.http2.isIdleAndAnonymous(interval)):
 			c.http2.closeIfIdle()
 		case c.idleDuration > idleTimeout:
 			c.evict("idle timeout")

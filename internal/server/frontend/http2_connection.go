@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"crypto/tls"
+	"time"
 
 	"github.com/rookline/lockcell/internal/network/http2server"
 	"github.com/rookline/lockcell/internal/network/pki"
@@ -72,6 +73,12 @@ func (c *http2Connection) runChangedStreams() {
 func (c *http2Connection) cancelRequests() {
 	c.protocol.Close()
 	c.runChangedStreams()
+}
+
+// isIdleAndAnonymous reports whether c lacks a certificate, has sent a request, and then nothing for a whole
+// interval of the sweep. Without a stream, c may still be sending a body that is discarded.
+func (c *http2Connection) isIdleAndAnonymous(interval time.Duration) bool {
+	return c.lacksCertificate && c.requestCount > 0 && c.idleDuration > interval
 }
 
 // closeIfIdle closes c unless it has a request. The client of a watch need not send any.

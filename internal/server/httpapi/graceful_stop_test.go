@@ -43,7 +43,9 @@ func TestGracefulStopFinishesAWriteThatHasBegun(t *testing.T) {
 	body, bodyWriter := io.Pipe()
 	hasBegun, responses := make(chan struct{}), make(chan *apiResponse, 1)
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { close(hasBegun) }})
-	go func() { responses <- api.sendRequest(api.newRequest(ctx, "PUT /v1/files/a", body, "Expect: 100-continue")) }()
+	go func() {
+		responses <- api.sendRequest(api.newRequest(ctx, "PUT /v1/files/a", body, "Expect: 100-continue"))
+	}()
 	<-hasBegun
 
 	stopped := startStop(t, primary)
