@@ -1789,7 +1789,7 @@ components:
     ReplicaStatus:
       type: object
       additionalProperties: false
-      required: [name, role, primary, term, applied_index, commit_index, revision, state_checksum, ready, version, members, conditions]
+      required: [name, role, primary, term, applied_index, commit_index, revision, generation, state_checksum, ready, version, members, conditions]
       properties:
         name: { type: string }
         role: { type: string, enum: [primary, backup, gateway-only, recovering, uninitialized] }
@@ -1799,6 +1799,7 @@ components:
         commit_index: { $ref: "#/components/schemas/Uint64" }
         revision: { $ref: "#/components/schemas/Uint64" }
         cell_id: { $ref: "#/components/schemas/Hex64" }
+        generation: { type: integer, minimum: 0 } # raised by each restore
         state_checksum: { $ref: "#/components/schemas/Hex64" }
         ready: { type: boolean }
         problem: { type: string } # why the replica is not ready
@@ -1813,6 +1814,7 @@ components:
       properties:
         state: { type: string, enum: [healthy, degraded, unavailable] }
         primary: { type: string } # empty if there is none
+        generation: { type: integer, minimum: 0 } # absent until the replica belongs to a cell
         next_step: { type: string } # the first problem or else the first warning, with its remedy
         problems: { type: array, items: { type: string } }
         warnings: { type: array, items: { type: string } }

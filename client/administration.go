@@ -18,6 +18,8 @@ type ReplicaStatus struct {
 	Term, AppliedIndex, CommitIndex uint64
 	CellID                          uint64
 	Revision                        Revision
+	// Generation orders the cells that replace each other. A restore raises it.
+	Generation uint64
 	// StateChecksum is the checksum of the state at AppliedIndex.
 	StateChecksum uint64
 	// IsReady is true on a caught-up voter or gateway-only member that has a primary. Otherwise
@@ -145,6 +147,7 @@ func (c *Client) requestStatus(ctx context.Context, request *wire.Request) (Repl
 		CommitIndex:   status.GetCommitIndex(),
 		CellID:        status.GetCellId(),
 		Revision:      Revision(status.GetRevision()),
+		Generation:    status.GetGeneration(),
 		StateChecksum: status.GetStateChecksum(),
 		IsReady:       status.GetReady(),
 		Problem:       status.GetProblem(),

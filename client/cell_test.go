@@ -101,7 +101,7 @@ func restoreCell(t *testing.T, cell *celltest.Cell, saved []byte) {
 		require.NoError(t, os.RemoveAll(replica.DataDirectory))
 	}
 	for _, replica := range cell.Replicas {
-		require.NoError(t, getError(backup.Restore(bytes.NewReader(saved), replica.DataDirectory, backup.SafeGrantDelay)))
+		require.NoError(t, getError(backup.Restore(bytes.NewReader(saved), replica.DataDirectory, backup.RestoreOptions{GrantDelay: backup.SafeGrantDelay})))
 		require.NoError(t, replica.Start())
 	}
 	require.NoError(t, cell.Initialize(celltest.NewContext(t)))

@@ -14,6 +14,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [failover-tuning](failover-tuning.md): What each change gained on the way from the baseline to a fast failover.
 - [nonblocking-consensus](nonblocking-consensus.md): Consensus never waits for a disk.
 - [large-state-catch-up](large-state-catch-up.md): How a replica catches up with a state of many gigabytes. **Partly superseded** by [confirmed-answers](confirmed-answers.md).
+- [generations](generations.md): A restored cell counts 2⁴⁵ ahead, so the cell that it replaced cannot outrank it.
 - [choosing-a-survivor](choosing-a-survivor.md): After the loss of a majority, the latest term wins over the longest log.
 
 ## Reads, writes and leases

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -118,7 +119,8 @@ func newBackupVerifyCommand() *cobra.Command {
 }
 
 func newBackupRestoreCommand() *cobra.Command {
-	var grantDelay time.Duration
+	var options backup.RestoreOptions
+	var afterGeneration uint64
 	var dataDirectory string
 	command := &cobra.Command{
 		Use:   "restore FILE... --data-dir DIR",
@@ -126,12 +128,21 @@ func newBackupRestoreCommand() *cobra.Command {
 		Long: "Create the data directory of a new cell's replica from a backup file. FILE may be - for standard input.\n\n" +
 			"Stop the old cell, restore the same file on every replica of the new one, start them with\n" +
 			"'lockcell serve' and run 'lockcell init' once. The old cell's sessions and locks end.\n\n" +
+			"'lockcell init' prints the new cell's generation. Record it, and pass it to the next restore as\n" +
+			"--after-generation, so that the sequencers of that restore exceed those of this cell.\n\n" +
 			"After the loss of a majority, pass the files of all survivors: the most current one is restored.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is required")
 			}
+			if afterGeneration > generation.Max {
+				return newUsageError("--after-generation is %d, expected 0 to %d", afterGeneration, generation.Max)
+			}
+			if command.Flags().Changed("after-generation") {
+				options.MinGeneration = afterGeneration + 1
+			}
+			grantDelay := options.GrantDelay
 			if grantDelay < 0 || grantDelay > backup.SafeGrantDelay {
 				return newUsageError("--grant-delay is %v, expected 0 to %v", grantDelay, backup.SafeGrantDelay)
 			}
@@ -144,7 +155,7 @@ func newBackupRestoreCommand() *cobra.Command {
 				heading += fmt.Sprintf(" from %s, the most current of %d files", path, len(arguments))
 			}
 			err := processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
-				summary, err := backup.Restore(input, dataDirectory, grantDelay)
+				summary, err := backup.Restore(input, dataDirectory, options)
 				if err == nil && summary.GrantDelayMs > grantDelay.Milliseconds() {
 					printRaisedGrantDelay(newPrinter(command), grantDelay, summary)
 				}
@@ -157,8 +168,13 @@ func newBackupRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the `directory` to create; it must be absent or empty")
-	command.Flags().DurationVar(&grantDelay, "grant-delay", backup.SafeGrantDelay,
+	command.Flags().DurationVar(&options.GrantDelay, "grant-delay", backup.SafeGrantDelay,
 		"the minimum time for which the new cell grants no lock; lower it only if the old cell's leases have ended, and equally on every replica")
+	command.Flags().Uint64Var(&afterGeneration, "after-generation", 0,
+		"give the new cell a generation above this `number`, the last one that you recorded; equally on every replica")
+	command.Flags().BoolVar(&options.IsCopy, "copy", false,
+		"create an unrelated cell for tests, to which no running client moves; equally on every replica")
+	command.MarkFlagsMutuallyExclusive("copy", "after-generation")
 	registerJSONFlag(command)
 	return command
 }
@@ -228,8 +244,11 @@ func printBackupSummary(output *printer, heading string, summary backup.Summary)
 		output.printRow("Records:", summary.RecordCount)
 		output.printRow("Size:", fmt.Sprintf("%d bytes", summary.SizeBytes))
 		output.printRow("Checksum:", summary.Checksum)
-		if summary.GrantDelayMs != 0 {
-			output.printRow("Grant delay:", time.Duration(summary.GrantDelayMs)*time.Millisecond)
+		if summary.GrantDelayMs == 0 {
+			output.printRow("Generation:", summary.Generation)
+			return
 		}
+		output.printRow("Generation:", fmt.Sprintf("%d, unless 'lockcell init' prints a higher one", summary.Generation))
+		output.printRow("Grant delay:", time.Duration(summary.GrantDelayMs)*time.Millisecond)
 	})
 }

@@ -31,7 +31,7 @@ var (
 		"init":           {"floor"},
 		"dev":            {"base-port", "replicas"},
 		"backup extract": {"data-dir"},
-		"backup restore": {"data-dir", "grant-delay"},
+		"backup restore": {"data-dir", "grant-delay", "after-generation"},
 		"cert create-ca": {"ca-dir"},
 		"cert issue":     {"ca-dir"},
 		"drill agent":    {"token-file", "server-binary", "listen", "replica-ports"},

@@ -44,6 +44,10 @@ func newInitCommand() *cobra.Command {
 		}
 		return i.printResult(status, func() {
 			i.printLine("Initialized cell %s with %d replicas. The primary is %s.", status.CellID, len(status.Members), status.Primary)
+			if status.Generation > 0 {
+				i.printLine("The generation is %d. Record it for 'lockcell backup restore --after-generation'.",
+					status.Generation)
+			}
 		})
 	})
 }

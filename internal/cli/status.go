@@ -88,6 +88,9 @@ func printHealth(i *invocation, report cellStatus) {
 	} else {
 		i.printLine("The cell is %s. The primary is %s.", report.DescribeState(), report.Primary)
 	}
+	if report.Generation != nil && *report.Generation > 0 {
+		i.printLine("The generation is %d.", *report.Generation)
+	}
 	for _, problem := range report.Problems {
 		i.printLine("- %s", problem)
 	}

@@ -70,22 +70,6 @@ func TestClientKeepsItsCellWhileALearnedVoterAnswers(t *testing.T) {
 	}
 }
 
-// The client receives the same frames as after a restore, which it must follow.
-func TestClientKeepsItsSilentCellBesideARestoredCopy(t *testing.T) {
-	m := newTier(0)
-	m.startClients(1, voterConfig)
-	m.runFor(time.Minute)
-	pool := m.hosts[0].pool
-	require.EqualValues(t, 1, pool.CellID())
-	m.killMember("r1")
-	m.killMember("r2")
-	m.replaceMembers(newCellStatus(2, 1), "r0")
-	m.runFor(10 * time.Second)
-	clear(m.dialFailureDelays)
-	m.runFor(time.Minute)
-	knownissue.ExpectFailure(t, "goclient-7", pool.CellID() == 1)
-}
-
 // The client receives the same frames as from an unrelated cell, which it must not follow.
 func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
 	for name, statuses := range map[string][2]*wire.GatewayStatus{

@@ -18,7 +18,8 @@ const (
 // addConditions adds the conditions and addresses that the core does not know.
 func (s *server) addConditions(status *wire.ReplicaStatus) {
 	if machine := s.machine.Load(); machine != nil {
-		status.StateFormat = machine.Position().Format
+		position := machine.Position()
+		status.StateFormat, status.Generation = position.Format, position.GetGeneration()
 		machine.AddConditions(status)
 	}
 	s.directory.addAddresses(status)

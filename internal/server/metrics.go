@@ -83,6 +83,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addGauge("is_primary", "1 on the primary.", toFloat(status.Role == wire.RolePrimary))
 	sink.addGauge("has_primary", "1 if this replica knows a serving primary.", toFloat(status.Primary != ""))
 	sink.addGauge("term", "Raft term, which grows with each election.", float64(status.Term))
+	sink.addGauge("generation", "Generation of the cell, which grows with each restore.", float64(status.Generation))
 	sink.addGauge("commit_index", "Last committed log index.", float64(status.CommitIndex))
 	sink.addGauge("applied_index", "Last applied log index.", float64(status.AppliedIndex))
 	for _, condition := range status.Conditions {

@@ -3,15 +3,18 @@ package compatibility
 import (
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // markVerified makes an unpacked data directory look as after a process crash. Its counters then continue
@@ -32,11 +35,31 @@ func markVerified(t *testing.T, dataDirectory string) {
 func TestReleasedDataDirectoryServesWithoutAContinuityRecord(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
 		t.Helper()
+		restored, err := restoreBackup(t, releaseDirectory).GetStatus(t.Context())
+		require.NoError(t, err)
 		floor := uint64(time.Now().UnixMicro())
 		replica := startOnData(t, func(dataDirectory string) { unpackArchive(t, releaseDirectory, dataDirectory) }).WaitForPrimary()
 		response := sendRequest(t, replica, &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: loggedRoot + "/exclusive"}}})
 		require.GreaterOrEqual(t, response.Revision, floor)
+		require.Less(t, response.Revision, restored.Revision, "the old cell outranks an earlier restore of its backup")
 		require.Len(t, response.GetLock().GetHolders(), 1)
 		require.Less(t, response.GetLock().Holders[0].Sequencer, floor)
 	})
+}
+
+func TestRestoredCellOutranksACellThatRunsThePreviousRelease(t *testing.T) {
+	previousExecutable := buildPreviousRelease(t)
+	for _, floor := range []uint64{0, uint64(time.Now().Add(time.Hour).UnixMicro()), 1 << 60} {
+		oldCell := celltest.Start(t, celltest.Options{ReplicaCount: 1, Executable: previousExecutable, Floor: floor})
+		directory, oldVoter := t.TempDir(), oldCell.Replicas[0]
+		celltest.RequireCommand(t, oldCell, "backup", "save", filepath.Join(directory, backupName))
+		celltest.KillReplicas(t, oldVoter)
+		restored, err := restoreBackup(t, directory).GetStatus(t.Context())
+		require.NoError(t, err)
+
+		require.NoError(t, continuity.RemoveFiles(continuity.DefaultDirectory, oldVoter.DataDirectory))
+		celltest.StartReplicas(t, oldVoter)
+		lock := celltest.AcquireLock(t, celltest.ConnectClient(t, oldVoter.ClientAddress), "/lock")
+		require.Less(t, uint64(lock.Sequencer()), restored.Revision-generation.Step/2, "floor %d", floor)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -79,7 +80,7 @@ func restoreBackup(t *testing.T, releaseDirectory string) *localcell.Replica {
 		file, err := os.Open(filepath.Join(releaseDirectory, backupName))
 		require.NoError(t, err)
 		defer file.Close()
-		_, err = backup.Restore(file, dataDirectory, backup.SafeGrantDelay)
+		_, err = backup.Restore(file, dataDirectory, backup.RestoreOptions{GrantDelay: backup.SafeGrantDelay})
 		require.NoError(t, err)
 	})
 	cell.InitializeAbove(restoredFloor)
@@ -134,8 +135,9 @@ func TestReleasedBackupRestores(t *testing.T) {
 		startTime, replica := time.Now(), restoreBackup(t, releaseDirectory)
 		status, err := replica.GetStatus(t.Context())
 		require.NoError(t, err)
+		require.EqualValues(t, 1, status.Generation)
 		floor := status.Revision - restoreRevisionCount
-		require.WithinRange(t, time.UnixMicro(int64(floor)), startTime, time.Now())
+		require.WithinRange(t, time.UnixMicro(int64(floor-generation.Step)), startTime, time.Now())
 		requireRestoredTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), replica, floor)
 	})
 }

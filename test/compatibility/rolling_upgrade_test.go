@@ -22,7 +22,10 @@ import (
 
 var previousBinary = flag.String("previous-binary", "", "a binary of the previous release; by default it is built from the Git history")
 
-func buildPreviousRelease(t *testing.T, previousRelease string) string {
+// previousRelease is the only release that may run beside this one.
+const previousRelease = "65b3af6"
+
+func buildPreviousRelease(t *testing.T) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("the test builds a previous release")
@@ -102,7 +105,7 @@ func (u *rollingUpgrade) requirePendingUpgrade(upgraded *localcell.Replica) {
 }
 
 func TestRollingUpgradeFailsNoOperation(t *testing.T) {
-	previousExecutable := buildPreviousRelease(t, "65b3af6")
+	previousExecutable := buildPreviousRelease(t)
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable})
 	u := &rollingUpgrade{
 		Cell: cell, t: t, previousExecutable: previousExecutable,

@@ -76,28 +76,21 @@ func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
 	if failure != nil {
 		return failure
 	}
+	genesis := &peerwire.Genesis{
+		Membership: membership, AncestorIds: n.restored.GetAncestorIds(), ReplacesCell: n.replacesCell(),
+		TimeUnixUs: proposal.TimeUnixUs, FirstLogIndex: max(proposal.FirstLogIndex, 1),
+		StateFormat: n.chooseFirstStateFormat(),
+	}
+	if failure := n.chooseGeneration(genesis, proposal); failure != nil {
+		return failure
+	}
 	if coordinator := membership.Members[0].Name; coordinator != n.options.Name {
 		n.send(n.directory.GetPeer(coordinator), &peerwire.PeerMessage{Initialize: proposal})
 		return nil
 	}
-	n.adoptGenesis(&peerwire.Genesis{
-		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
-		Floor: n.chooseFloor(proposal.Floor), TimeUnixUs: proposal.TimeUnixUs, ReplacesCell: n.replacesCell(),
-		FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
-	})
+	genesis.CellId = NewRandomID(n.options.Random)
+	n.adoptGenesis(genesis)
 	return nil
-}
-
-// chooseFloor gives a restored cell at least the counter offset of the cells that it replaces, which the backup file
-// can lack.
-func (n *Node) chooseFloor(floor uint64) uint64 {
-	if !n.isRestored {
-		return floor
-	}
-	for _, source := range n.directory.Peers() {
-		floor = max(floor, n.directory.GetCurrentStatus(source).GetEarlierCounterOffset())
-	}
-	return max(floor, n.earlierCounterOffset)
 }
 
 // replacesCell reports whether the data directory of any founding member has belonged to an earlier cell.
@@ -138,7 +131,8 @@ func (n *Node) collectFoundingMembers() (*peerwire.Membership, *wire.Error) {
 			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION, "peer %q already belongs to a cell", name)
 		case status.BootstrapChecksum != n.bootstrapChecksum:
 			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION,
-				"peers %q and %q differ in the names in --peers, or were not restored from the same backup", name, n.options.Name)
+				"peers %q and %q differ in the names in --peers, or were not restored from the same backup "+
+					"with the same options", name, n.options.Name)
 		default:
 			member.VoterId = source.RaftID
 		}
@@ -161,10 +155,10 @@ func (n *Node) maybeAdoptGenesis(sender *peer) {
 	hasPrimary := status.Phase == peerwire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
 	isListedVoter := n.options.Peers[sender.Name] != "" && !FindMember(status.Membership, sender.Name).GetGatewayOnly()
 	switch {
-	case hasPrimary, isListedVoter && !n.isRestored,
+	case hasPrimary, isListedVoter && n.restored == nil,
 		raftconfig.HasMember(status.Genesis.Membership, n.options.Name, n.identity.RaftId):
 		n.adoptGenesis(status.Genesis)
-	case !n.isRestored && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum:
+	case n.restored == nil && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum:
 		// The volumes of the voters may merely be missing.
 		n.bootstrapChecksum = existingCellChecksum
 		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", sender.Name)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -64,7 +65,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: n.incarnations.AreRecorded(),
 		ReceiverIncarnation: n.incarnations.FindLatest(receiver.RaftID), SupportedStateFormat: wire.StateFormatVersion,
 		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember,
-		EarlierCounterOffset: n.earlierCounterOffset,
+		MaxCounterOffset: n.getMaxGeneration() * generation.Step,
 	}
 	// A silent receiver may be answering to an address that a change has replaced.
 	if receiver.Status != nil && receiver.Status.MembershipVersion < status.MembershipVersion ||

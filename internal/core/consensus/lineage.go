@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
+	"github.com/rookline/lockcell/internal/core/generation"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -27,17 +30,71 @@ func ListLineageIDs(genesis *peerwire.Genesis) []uint64 {
 	return slices.Concat([]uint64{genesis.CellId}, raftconfig.ListVoterIDs(genesis.Membership), genesis.AncestorIds)
 }
 
-// EncodeRestoredConfiguration returns StoredState.Configuration for the state that is restored from a backup file with
-// voterIDs and lineageIDs.
-func EncodeRestoredConfiguration(voterIDs, lineageIDs []uint64) []byte {
-	ancestorIDs := appendMissingIDs(slices.Clone(voterIDs), lineageIDs)
-	return wire.AppendMessage(nil, &peerwire.Configuration{AncestorIds: ancestorIDs[:min(len(ancestorIDs), maxAncestorCount)]})
+// Restore describes the cell that a restored state will form.
+type Restore struct {
+	// VoterIDs and LineageIDs are those of the backup file.
+	VoterIDs, LineageIDs []uint64
+	// MinGeneration and IsCopy are as in generation.Proposal.
+	MinGeneration uint64
+	IsCopy        bool
 }
 
-func listStoredAncestorIDs(data []byte) []uint64 {
-	var stored peerwire.Configuration
-	_ = stored.UnmarshalVT(data) // restoreConfiguration reports the error.
-	return stored.AncestorIds
+// EncodeConfiguration returns StoredState.Configuration of the restored state.
+func (r Restore) EncodeConfiguration() []byte {
+	configuration := &peerwire.Configuration{MinGeneration: r.MinGeneration, IsCopy: r.IsCopy}
+	if !r.IsCopy {
+		ancestorIDs := appendMissingIDs(slices.Clone(r.VoterIDs), r.LineageIDs)
+		configuration.AncestorIds = ancestorIDs[:min(len(ancestorIDs), maxAncestorCount)]
+	}
+	return wire.AppendMessage(nil, configuration)
+}
+
+// decodeRestoredConfiguration returns nil unless the state comes from a backup file and belongs to no cell yet.
+func decodeRestoredConfiguration(stored StoredState) *peerwire.Configuration {
+	if !stored.IsRestored {
+		return nil
+	}
+	configuration := &peerwire.Configuration{}
+	_ = configuration.UnmarshalVT(stored.Configuration) // restoreConfiguration reports the error.
+	return configuration
+}
+
+// getMaxGeneration returns the highest generation that this replica has evidence of.
+func (n *Node) getMaxGeneration() uint64 { return max(n.storedGeneration, n.Genesis().GetGeneration()) }
+
+// chooseGeneration sets the generation and the floor of genesis. It considers every peer that has sent a status, which
+// includes the surviving members of an earlier cell.
+func (n *Node) chooseGeneration(genesis, request *peerwire.Genesis) *wire.Error {
+	proposal := generation.Proposal{
+		TimeUnixUs: cmp.Or(request.TimeUnixUs, request.Floor), EarlierGeneration: n.getMaxGeneration(),
+		MinGeneration: n.restored.GetMinGeneration(), IsRestored: n.restored != nil, IsCopy: n.restored.GetIsCopy(),
+	}
+	if request.Floor != proposal.TimeUnixUs {
+		proposal.Floor = request.Floor
+	}
+	for _, source := range n.directory.Peers() {
+		reported := source.Status.GetMaxCounterOffset() / generation.Step
+		proposal.EarlierGeneration = max(proposal.EarlierGeneration, reported)
+	}
+	var err error
+	genesis.Generation, genesis.Floor, err = generation.Choose(proposal)
+	if err != nil {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "%v", err)
+	}
+	if genesis.Generation > 0 && genesis.StateFormat < wire.StateFormat6 {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"a cell of generation %d needs state format %d; start every replica in --peers with this release",
+			genesis.Generation, wire.StateFormat6)
+	}
+	return nil
+}
+
+// NewInitialize returns the first entry of the cell of genesis.
+func NewInitialize(genesis *peerwire.Genesis) *logwire.Initialize {
+	return &logwire.Initialize{
+		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
+		Generation: genesis.Generation, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
+	}
 }
 
 func appendMissingIDs(ids, addedIDs []uint64) []uint64 {

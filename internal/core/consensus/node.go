@@ -87,8 +87,8 @@ type StoredState struct {
 	DiskTrust  peerwire.DiskTrust
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
 	ReplacesMember bool
-	// EarlierCounterOffset is the highest counter offset of those cells.
-	EarlierCounterOffset uint64
+	// MaxGeneration is the highest generation of the state, and of all cells that the data directory has belonged to.
+	MaxGeneration uint64
 }
 
 // Node is the consensus state of one start of a replica. It is not safe for concurrent use.
@@ -123,13 +123,12 @@ type Node struct {
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
-	bootstrapChecksum    uint64
-	replacesMember       bool
-	isRestored           bool
-	earlierCounterOffset uint64
-	stopReason           error
-	// ancestorIDs are those of a restored state, until the replica belongs to a cell.
-	ancestorIDs []uint64
+	bootstrapChecksum uint64
+	replacesMember    bool
+	storedGeneration  uint64
+	stopReason        error
+	// restored is the configuration of a restored state, until the replica belongs to a cell.
+	restored *peerwire.Configuration
 }
 
 // NewNode starts a replica's consensus at the clock reading now.
@@ -138,11 +137,10 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 	n := &Node{
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
-		bootstrapChecksum:    computeBootstrapChecksum(options.Peers, stored.StateDigest),
-		replacesMember:       stored.ReplacesMember,
-		isRestored:           stored.IsRestored,
-		earlierCounterOffset: stored.EarlierCounterOffset,
-		ancestorIDs:          listStoredAncestorIDs(stored.Configuration),
+		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
+		replacesMember:    stored.ReplacesMember,
+		storedGeneration:  stored.MaxGeneration,
+		restored:          decodeRestoredConfiguration(stored),
 	}
 	n.detector = detector.New(options.Timing)
 	n.logCache = logcache.New(stored.Log, effects.ReadLog)

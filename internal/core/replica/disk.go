@@ -10,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
@@ -74,9 +75,11 @@ func Open(
 	if err != nil {
 		return nil, nil, err
 	}
+	stored.MaxGeneration = max(log.record.CounterOffset, position.CounterOffset) / generation.Step
 	if identity.Genesis == nil {
 		stored.ReplacesMember, stored.IsRestored = log.record.ReplacesMember, position.Revision > 0
-		stored.EarlierCounterOffset = log.record.CounterOffset
+		timeUnixUs := uint64(max(options.GetWallTime(getTime()).UnixMicro(), 0))
+		stored.MaxGeneration = max(stored.MaxGeneration, position.InferGeneration(timeUnixUs))
 		stored.StateDigest, err = state.ComputeDigest(disk.Store())
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
@@ -148,13 +151,9 @@ func applyGenesis(machine *state.Machine, identity *peerwire.Identity) error {
 		consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
-	initialize := &logwire.Initialize{
-		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
-		StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
-	}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
-		Body: &logwire.Entry{Initialize: initialize},
+		Body: &logwire.Entry{Initialize: consensus.NewInitialize(genesis)},
 	}}, 0)
 	return err
 }

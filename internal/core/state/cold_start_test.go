@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -59,7 +60,8 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 			}
 			require.NoError(t, PrepareRestore(h.store))
 			h.reopen()
-			h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: upgradeTime + 1000*uint64(index+1)}})
+			initialize := &logwire.Initialize{Floor: upgradeTime + 1000*uint64(index+1), StateFormat: wire.StateFormat5}
+			h.applyLogEntry(&logwire.Entry{Initialize: initialize})
 			sessionID := h.openSession("next")
 			require.Greater(t, sessionID, previousID, "floor %d, restore %d", floor, index)
 			previousID = sessionID
@@ -78,4 +80,21 @@ func TestUpgradeWithASlowClockKeepsTheCountersIncreasingAndBelow2To53(t *testing
 	sessionID := h.openSession("after")
 	require.Greater(t, sessionID, uint64(floor+1<<52))
 	require.Less(t, sessionID, uint64(1<<53))
+}
+
+// The old cell may be upgraded after its backup file was saved, which can raise its generation.
+func TestInferredGenerationCoversEveryLaterColdStartOfTheCell(t *testing.T) {
+	const now, later = 1_800_000_000_000_000, 1_800_000_001_000_000
+	for _, format := range []uint32{wire.StateFormat4, wire.StateFormat5} {
+		for _, floor := range []uint64{1000, now, later + 1, 1 << 53, 1 << 60} {
+			h := openHarness(t, kv.NewMemoryStore(), txn.DefaultBounds)
+			initialize := &logwire.Initialize{Floor: floor, TimeUnixUs: now, StateFormat: format}
+			h.applyLogEntry(&logwire.Entry{Initialize: initialize})
+			restoredFloor := generation.ComputeFloor(h.Position().InferGeneration(now+1)+1, now+1)
+
+			h.applyLogEntry(&logwire.Entry{StateFormat: wire.StateFormat6, TimeUnixUs: later})
+			h.applyLogEntry(&logwire.Entry{ColdStartFloor: later})
+			require.Less(t, h.openSession("old"), restoredFloor, "format %d, floor %d", format, floor)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -35,12 +36,14 @@ func (m *Machine) initialize(entry *logwire.Initialize) {
 		return
 	}
 	m.tx.UpgradeFormat(cmp.Or(entry.StateFormat, FormatVersion))
-	if m.tx.HasFormat5() {
+	if h.Format >= wire.StateFormat6 {
+		h.CounterOffset = entry.Generation * generation.Step
+	} else if m.tx.HasFormat5() {
 		minCounter = h.InitializeCounterOffset(minCounter, cmp.Or(entry.TimeUnixUs, minCounter))
 	}
 	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
 		if h.IsRestored && minCounter <= *counter {
-			// The old cell counted ahead of the minCounter, and kept counting after the backup.
+			// The old cell counted ahead of minCounter, and kept counting after the backup.
 			*counter += minCounter
 		}
 		*counter = max(*counter, minCounter)

@@ -55,7 +55,7 @@ func TestPositionIsStoredWithState(t *testing.T) {
 	require.Empty(t, output.Results, "the batch belongs to another gateway")
 	expected := Position{
 		Index: 2, Term: 3, Format: txn.OldestFormatVersion, Metadata: []byte("members"), Revision: 1,
-		Checksum: output.Checksums[1],
+		Checksum: output.Checksums[1], MaxCounter: 1,
 	}
 	require.Equal(t, expected, output.Position)
 

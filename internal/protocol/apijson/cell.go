@@ -48,6 +48,7 @@ type ReplicaStatus struct {
 	CommitIndex   Uint64            `json:"commit_index"`
 	Revision      Uint64            `json:"revision"`
 	CellID        string            `json:"cell_id,omitempty"`
+	Generation    uint64            `json:"generation"`
 	StateChecksum string            `json:"state_checksum"`
 	Ready         bool              `json:"ready"`
 	Problem       string            `json:"problem,omitempty"`
@@ -67,6 +68,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 		AppliedIndex:  Uint64(status.GetAppliedIndex()),
 		CommitIndex:   Uint64(status.GetCommitIndex()),
 		Revision:      Uint64(status.GetRevision()),
+		Generation:    status.GetGeneration(),
 		StateChecksum: formatHex(status.GetStateChecksum()),
 		Ready:         status.GetReady(),
 		Problem:       status.GetProblem(),

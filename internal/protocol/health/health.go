@@ -40,6 +40,8 @@ type Condition struct {
 type Report struct {
 	State   string `json:"state"`
 	Primary string `json:"primary"`
+	// Generation is that of the most current replica. It is nil if no replica of a cell has answered.
+	Generation *uint64 `json:"generation,omitempty"`
 	// NextStep is the first problem, or else the first warning.
 	NextStep string `json:"next_step,omitempty"`
 	// Problems starts with the one that an operator should solve first.
@@ -79,6 +81,9 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 	report := Report{State: StateHealthy, Problems: []string{}, Warnings: []string{}, Conditions: []Condition{}}
 	answers := GetAnswers(endpoints)
 	current := FindMostCurrent(answers)
+	if current != nil && current.CellID != "" {
+		report.Generation = &current.Generation
+	}
 	if current != nil && current.Ready {
 		report.Primary = current.Primary
 	} else {

@@ -227,7 +227,9 @@ type Initialize struct {
 	// The wall clock, if an operator chose floor. Otherwise floor is that time.
 	TimeUnixUs uint64 `protobuf:"varint,4,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
 	// From format 5 on: clients of an earlier cell may hold locks, so a cell that was not restored delays its grants.
-	ReplacesCell  bool `protobuf:"varint,5,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
+	ReplacesCell bool `protobuf:"varint,5,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
+	// From format 6 on. floor is then final, because it includes the generation.
+	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *Initialize) GetReplacesCell() bool {
 		return x.ReplacesCell
 	}
 	return false
+}
+
+func (x *Initialize) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
@@ -478,14 +487,17 @@ const file_log_proto_rawDesc = "" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
 	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x12'\n" +
-	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\"\x92\x01\n" +
+	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\"\xb2\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
 	"\fstate_format\x18\x03 \x01(\rR\vstateFormat\x12 \n" +
 	"\ftime_unix_us\x18\x04 \x01(\x04R\n" +
 	"timeUnixUs\x12#\n" +
-	"\rreplaces_cell\x18\x05 \x01(\bR\freplacesCellJ\x04\b\x02\x10\x03\"e\n" +
+	"\rreplaces_cell\x18\x05 \x01(\bR\freplacesCell\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generationJ\x04\b\x02\x10\x03\"e\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +

@@ -1236,8 +1236,8 @@ type PeerStatus struct {
 	BootstrapChecksum uint64 `protobuf:"fixed64,17,opt,name=bootstrap_checksum,json=bootstrapChecksum,proto3" json:"bootstrap_checksum,omitempty"`
 	// Uninitialized senders: the data directory has belonged to a member of a cell.
 	ReplacesMember bool `protobuf:"varint,80,opt,name=replaces_member,json=replacesMember,proto3" json:"replaces_member,omitempty"`
-	// Uninitialized senders: the highest counter offset of those cells.
-	EarlierCounterOffset uint64 `protobuf:"varint,83,opt,name=earlier_counter_offset,json=earlierCounterOffset,proto3" json:"earlier_counter_offset,omitempty"`
+	// 2^45 times the highest generation of those cells, of a restored state, and of the sender's own cell.
+	MaxCounterOffset uint64 `protobuf:"varint,83,opt,name=max_counter_offset,json=maxCounterOffset,proto3" json:"max_counter_offset,omitempty"`
 	// As in HeartbeatReply.
 	SupportedStateFormat uint32 `protobuf:"varint,40,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1470,9 +1470,9 @@ func (x *PeerStatus) GetReplacesMember() bool {
 	return false
 }
 
-func (x *PeerStatus) GetEarlierCounterOffset() uint64 {
+func (x *PeerStatus) GetMaxCounterOffset() uint64 {
 	if x != nil {
-		return x.EarlierCounterOffset
+		return x.MaxCounterOffset
 	}
 	return 0
 }
@@ -2085,7 +2085,10 @@ type Configuration struct {
 	// The latest incarnation of each Raft ID that has had one.
 	Incarnations []*Admission `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// Genesis.ancestor_ids, from a restore until the first entry of the new cell.
-	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	AncestorIds []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// The options of that restore: a lower bound of Genesis.generation, and whether the new cell replaces no other.
+	MinGeneration uint64 `protobuf:"varint,11,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	IsCopy        bool   `protobuf:"varint,12,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2158,20 @@ func (x *Configuration) GetAncestorIds() []uint64 {
 	return nil
 }
 
+func (x *Configuration) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *Configuration) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // Genesis is the record that forms a cell.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2169,7 +2186,9 @@ type Genesis struct {
 	// As in Initialize.
 	ReplacesCell bool `protobuf:"varint,20,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
 	// GatewayStatus.ancestor_ids, those of the latest cell first.
-	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	AncestorIds []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// As in Initialize.
+	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2277,13 @@ func (x *Genesis) GetAncestorIds() []uint64 {
 		return x.AncestorIds
 	}
 	return nil
+}
+
+func (x *Genesis) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Identity is stored once in each data directory.
@@ -2511,7 +2537,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd4\t\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcc\t\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2548,8 +2574,8 @@ const file_peer_proto_rawDesc = "" +
 	"coldStarts\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x12'\n" +
-	"\x0freplaces_member\x18P \x01(\bR\x0ereplacesMember\x124\n" +
-	"\x16earlier_counter_offset\x18S \x01(\x04R\x14earlierCounterOffset\x124\n" +
+	"\x0freplaces_member\x18P \x01(\bR\x0ereplacesMember\x12,\n" +
+	"\x12max_counter_offset\x18S \x01(\x04R\x10maxCounterOffset\x124\n" +
 	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
@@ -2598,7 +2624,7 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x8f\x02\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xcf\x02\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
@@ -2608,7 +2634,9 @@ const file_peer_proto_rawDesc = "" +
 	"coldStarts\x12:\n" +
 	"\fincarnations\x18\x04 \x03(\v2\x16.lockcell.v1.AdmissionR\fincarnations\x12!\n" +
 	"\fancestor_ids\x18\n" +
-	" \x03(\x06R\vancestorIds\"\xa6\x02\n" +
+	" \x03(\x06R\vancestorIds\x12%\n" +
+	"\x0emin_generation\x18\v \x01(\x04R\rminGeneration\x12\x17\n" +
+	"\ais_copy\x18\f \x01(\bR\x06isCopy\"\xc6\x02\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
@@ -2621,7 +2649,10 @@ const file_peer_proto_rawDesc = "" +
 	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\x12#\n" +
 	"\rreplaces_cell\x18\x14 \x01(\bR\freplacesCell\x12!\n" +
 	"\fancestor_ids\x18\n" +
-	" \x03(\x06R\vancestorIds\"\x99\x01\n" +
+	" \x03(\x06R\vancestorIds\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\x04R\n" +
+	"generation\"\x99\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +

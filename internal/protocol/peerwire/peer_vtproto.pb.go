@@ -990,8 +990,8 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EarlierCounterOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierCounterOffset))
+	if m.MaxCounterOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCounterOffset))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -1784,6 +1784,21 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MinGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinGeneration))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.AncestorIds) > 0 {
 		for iNdEx := len(m.AncestorIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1878,6 +1893,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.AncestorIds) > 0 {
 		for iNdEx := len(m.AncestorIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2523,8 +2543,8 @@ func (m *PeerStatus) SizeVT() (n int) {
 	if m.RecordsIncarnations {
 		n += 3
 	}
-	if m.EarlierCounterOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierCounterOffset))
+	if m.MaxCounterOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxCounterOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2756,6 +2776,12 @@ func (m *Configuration) SizeVT() (n int) {
 	if len(m.AncestorIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
 	}
+	if m.MinGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinGeneration))
+	}
+	if m.IsCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2787,6 +2813,9 @@ func (m *Genesis) SizeVT() (n int) {
 	}
 	if len(m.AncestorIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
+	}
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.ReplacesCell {
 		n += 3
@@ -5884,9 +5913,9 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 			m.RecordsIncarnations = bool(v != 0)
 		case 83:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCounterOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCounterOffset", wireType)
 			}
-			m.EarlierCounterOffset = 0
+			m.MaxCounterOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5896,7 +5925,7 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierCounterOffset |= uint64(b&0x7F) << shift
+				m.MaxCounterOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7393,6 +7422,45 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7617,6 +7685,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 0 {
@@ -10988,9 +11075,9 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.RecordsIncarnations = bool(v != 0)
 		case 83:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCounterOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCounterOffset", wireType)
 			}
-			m.EarlierCounterOffset = 0
+			m.MaxCounterOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11000,7 +11087,7 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierCounterOffset |= uint64(b&0x7F) << shift
+				m.MaxCounterOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12510,6 +12597,45 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinGeneration", wireType)
+			}
+			m.MinGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12734,6 +12860,25 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 0 {

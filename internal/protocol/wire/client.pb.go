@@ -8835,7 +8835,9 @@ type ReplicaStatus struct {
 	Version    string             `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
 	Conditions []*HealthCondition `protobuf:"bytes,15,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// That of the replica's state. It is 0 without one, and in releases before state format 5.
-	StateFormat   uint32 `protobuf:"varint,16,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	StateFormat uint32 `protobuf:"varint,16,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// That of the replica's state. A restore raises it. It is 0 in releases before state format 6.
+	Generation    uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8978,6 +8980,13 @@ func (x *ReplicaStatus) GetConditions() []*HealthCondition {
 func (x *ReplicaStatus) GetStateFormat() uint32 {
 	if x != nil {
 		return x.StateFormat
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -10031,7 +10040,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xa2\x04\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xc2\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -10051,7 +10060,10 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x0f \x03(\v2\x1c.lockcell.v1.HealthConditionR\n" +
 	"conditions\x12!\n" +
-	"\fstate_format\x18\x10 \x01(\rR\vstateFormat\"\x98\x01\n" +
+	"\fstate_format\x18\x10 \x01(\rR\vstateFormat\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x1e \x01(\x04R\n" +
+	"generation\"\x98\x01\n" +
 	"\x0fHealthCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +

@@ -66,9 +66,9 @@ func TestRestoreReproducesEveryRecord(t *testing.T) {
 	require.EqualValues(t, 7, verified.LogIndex)
 	require.GreaterOrEqual(t, verified.Revision, uint64(1000))
 	require.EqualValues(t, len(file), verified.SizeBytes)
-	restored, err := Restore(bytes.NewReader(file), path, SafeGrantDelay)
+	restored, err := Restore(bytes.NewReader(file), path, RestoreOptions{GrantDelay: SafeGrantDelay})
 	require.NoError(t, err)
-	verified.GrantDelayMs = SafeGrantDelay.Milliseconds()
+	verified.GrantDelayMs, verified.Generation = SafeGrantDelay.Milliseconds(), 1
 	require.Equal(t, verified, restored)
 
 	directory, err := datadir.Open(path, datadir.Options{})
@@ -108,7 +108,7 @@ func TestBackupOfADamagedStateIsRejected(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalid, "%q", damagedText)
 		require.ErrorContains(t, err, "damaged state")
 		path := t.TempDir()
-		_, err = Restore(bytes.NewReader(content), path, SafeGrantDelay)
+		_, err = Restore(bytes.NewReader(content), path, RestoreOptions{GrantDelay: SafeGrantDelay})
 		require.ErrorIs(t, err, ErrInvalid, "%q", damagedText)
 		require.Empty(t, listNames(t, path))
 	}
@@ -135,11 +135,11 @@ func TestEveryTruncationAndAlterationIsRejected(t *testing.T) {
 func TestFailedRestoreLeavesNothing(t *testing.T) {
 	file, parent := createBackup(t, 2500), t.TempDir()
 	for _, path := range []string{parent, filepath.Join(parent, "data"), filepath.Join(parent, "missing", "parents", "data")} {
-		_, err := Restore(bytes.NewReader(file[:len(file)-1]), path, SafeGrantDelay)
+		_, err := Restore(bytes.NewReader(file[:len(file)-1]), path, RestoreOptions{GrantDelay: SafeGrantDelay})
 		require.ErrorIs(t, err, ErrInvalid)
 		require.Empty(t, listNames(t, parent))
 	}
-	_, err := Restore(io.MultiReader(bytes.NewReader(file[:1000]), iotest.ErrReader(syscall.EIO)), parent, SafeGrantDelay)
+	_, err := Restore(io.MultiReader(bytes.NewReader(file[:1000]), iotest.ErrReader(syscall.EIO)), parent, RestoreOptions{GrantDelay: SafeGrantDelay})
 	require.ErrorIs(t, err, syscall.EIO)
 	require.NotErrorIs(t, err, ErrInvalid)
 }
@@ -148,11 +148,11 @@ func TestRestoreRefusesDirectoryWithContent(t *testing.T) {
 	file, foreign, restored := createBackup(t, 0), t.TempDir(), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(foreign, "notes"), nil, 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(restored, "lost+found"), 0o700))
-	_, err := Restore(bytes.NewReader(file), restored, SafeGrantDelay)
+	_, err := Restore(bytes.NewReader(file), restored, RestoreOptions{GrantDelay: SafeGrantDelay})
 	require.NoError(t, err)
 	for _, path := range []string{foreign, restored} {
 		expected := listNames(t, path)
-		_, err = Restore(bytes.NewReader(file), path, SafeGrantDelay)
+		_, err = Restore(bytes.NewReader(file), path, RestoreOptions{GrantDelay: SafeGrantDelay})
 		require.ErrorIs(t, err, datadir.ErrNotEmpty)
 		require.Equal(t, expected, listNames(t, path))
 	}

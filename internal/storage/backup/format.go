@@ -48,6 +48,8 @@ type Summary struct {
 	SizeBytes   uint64 `json:"size_bytes"`
 	// Checksum is the file's final SHA-256, in hexadecimal.
 	Checksum string `json:"checksum"`
+	// Generation is that of the saved cell. Restore sets it to the lowest one that the new cell can get.
+	Generation uint64 `json:"generation"`
 	// GrantDelayMs is how long the restored cell grants no lock. Only Restore sets it.
 	GrantDelayMs int64 `json:"grant_delay_ms,omitempty"`
 

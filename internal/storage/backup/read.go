@@ -50,7 +50,7 @@ func scanFile(r io.Reader, visit func(key, value []byte) error) (Summary, error)
 	}
 	position := verifier.GetPosition()
 	input.summary.LogTerm, input.summary.voterIDs = position.Term, consensus.ListStoredVoterIDs(position.Metadata)
-	input.summary.stateChecksum = position.Checksum
+	input.summary.stateChecksum, input.summary.Generation = position.Checksum, position.GetGeneration()
 	return input.summary, nil
 }
 

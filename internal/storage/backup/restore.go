@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -17,23 +18,40 @@ const restoreBatchBytes = 1 << 20
 // SafeGrantDelay outlasts every lease and lock-delay that the old cell can have granted.
 const SafeGrantDelay = wire.MaxSessionLease + wire.MaxLockDelay
 
+// RestoreOptions must be equal on all replicas of the new cell.
+type RestoreOptions struct {
+	// GrantDelay is the minimum time for which the new cell grants no lock.
+	GrantDelay time.Duration
+	// MinGeneration is a lower bound of the new cell's generation.
+	MinGeneration uint64
+	// IsCopy makes the new cell unrelated to the saved one, so that no running client moves to it.
+	IsCopy bool
+}
+
 // Restore creates the data directory of one replica of a new cell from a backup file. It returns
 // datadir.ErrNotEmpty unless dataDirectory is absent or empty, and on failure leaves it so.
-// The new cell grants no lock for at least grantDelay.
-func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summary, error) {
+func Restore(r io.Reader, dataDirectory string, options RestoreOptions) (Summary, error) {
 	var summary Summary
 	err := datadir.CreateWithState(dataDirectory, datadir.Options{}, func(store kv.Store) (err error) {
 		if summary, err = copyRecords(r, store); err != nil {
 			return err
 		}
-		if err := state.PrepareRestore(store); err != nil {
-			return err
-		}
-		effectiveDelay, err := state.DelayGrants(store, grantDelay)
+		summary.Generation, err = predictGeneration(store, options)
 		if err != nil {
 			return err
 		}
-		if err := state.SetMetadata(store, consensus.EncodeRestoredConfiguration(summary.voterIDs, summary.lineageIDs)); err != nil {
+		if err := state.PrepareRestore(store); err != nil {
+			return err
+		}
+		effectiveDelay, err := state.DelayGrants(store, options.GrantDelay)
+		if err != nil {
+			return err
+		}
+		restore := consensus.Restore{
+			VoterIDs: summary.voterIDs, LineageIDs: summary.lineageIDs,
+			MinGeneration: options.MinGeneration, IsCopy: options.IsCopy,
+		}
+		if err := state.SetMetadata(store, restore.EncodeConfiguration()); err != nil {
 			return err
 		}
 		summary.GrantDelayMs = effectiveDelay.Milliseconds()
@@ -43,6 +61,27 @@ func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summa
 		return nil
 	})
 	return summary, err
+}
+
+// predictGeneration returns the generation that the new cell gets unless its replicas know a later cell.
+func predictGeneration(store kv.Reader, options RestoreOptions) (uint64, error) {
+	position, err := state.ReadPosition(store)
+	if err != nil {
+		return 0, err
+	}
+	timeUnixUs := uint64(max(time.Now().UnixMicro(), 0))
+	proposal := generation.Proposal{
+		TimeUnixUs: timeUnixUs, EarlierGeneration: position.InferGeneration(timeUnixUs),
+		MinGeneration: options.MinGeneration, IsRestored: true, IsCopy: options.IsCopy,
+	}
+	predicted, _, err := generation.Choose(proposal)
+	if err == nil {
+		return predicted, nil
+	}
+	if next := proposal.EarlierGeneration + 1; options.MinGeneration <= next {
+		return next, nil // `lockcell init` reports the limit, because only its --floor can lift that.
+	}
+	return 0, fmt.Errorf("%w, after a restore without --after-generation", err)
 }
 
 func copyRecords(r io.Reader, store kv.Store) (Summary, error) {

@@ -13,7 +13,7 @@ type Record struct {
 	IsComplete bool
 	// ReplacesMember is set while the log is empty, if an earlier replica of the data directory belonged to a cell.
 	ReplacesMember bool
-	// CounterOffset is the highest of all cells that the data directory has belonged to. It is a multiple of 2^52.
+	// CounterOffset is the highest of all cells that the data directory has belonged to. It is a multiple of 2^45.
 	CounterOffset uint64
 }
 

@@ -114,7 +114,7 @@ func (c *logChecker) initialize(founder *disk) {
 	c.reference.SetSimulationBounds(bounds)
 	c.appendEntry(logwire.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
-		Payload: wire.AppendMessage(nil, &logwire.Entry{Initialize: &logwire.Initialize{Floor: genesis.Floor, StateFormat: genesis.StateFormat}}),
+		Payload: wire.AppendMessage(nil, &logwire.Entry{Initialize: consensus.NewInitialize(genesis)}),
 	}, 1)
 }
 

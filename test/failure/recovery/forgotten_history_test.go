@@ -71,12 +71,9 @@ func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
 			celltest.RequireCommand(t, cell, "backup", "save", backupPath)
 			var previousID client.SessionID
 			requireLargerSessionID := func() {
-				user := celltest.ConnectClient(t, member.ClientAddress)
-				defer user.Abort()
-				session, err := user.NewSession(celltest.NewContext(t))
-				require.NoError(t, err)
-				require.Greater(t, session.ID(), previousID)
-				previousID = session.ID()
+				sessionID := createSession(t, cell)
+				require.Greater(t, sessionID, previousID)
+				previousID = sessionID
 			}
 			for range 2 {
 				rebootReplicas(t, cell)
@@ -94,23 +91,14 @@ func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
 // Only the first restore is given the floor. The replica that creates the genesis is the first to reboot.
 func TestRestoreOfAFileWithoutTheFloorExceedsTheCounters(t *testing.T) {
 	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 3})
-	backupPath := filepath.Join(t.TempDir(), "cell.backup")
-	celltest.RequireCommand(t, cell, "backup", "save", backupPath)
+	backupPath := saveBackupFile(t, cell)
 	restoreCell := func(floor uint64, rebootCount int) client.SessionID {
 		celltest.KillReplicas(t, cell.Replicas...)
 		removeRecords(t, cell.Replicas[:rebootCount]...)
-		for _, member := range cell.Replicas {
-			require.NoError(t, os.RemoveAll(member.DataDirectory))
-			celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", member.DataDirectory)
-		}
-		celltest.StartReplicas(t, cell.Replicas...)
+		restoreReplicas(t, cell, backupPath)
 		cell.InitializeAbove(floor)
 		cell.WaitUntilHealthy()
-		user := celltest.ConnectClient(t, cell.Endpoints()...)
-		defer user.Abort()
-		session, err := user.NewSession(celltest.NewContext(t))
-		require.NoError(t, err)
-		return session.ID()
+		return createSession(t, cell)
 	}
 	previousID := restoreCell(nanosecondFloor, 0)
 	for _, rebootCount := range []int{0, 2} {

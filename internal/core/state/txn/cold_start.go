@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -24,8 +25,8 @@ func (t *Txn) RaiseCounters(timeUnixUs uint64) {
 	}
 }
 
-// raiseCounterOffset takes effect if minCounter or a counter is ahead of the clock. Earlier formats do not record their
-// minCounter, so it rounds up, and every state and backup file of one cell gives the same offset.
+// raiseCounterOffset is the rule of format 5. It takes effect if minCounter or a counter is ahead of the clock. Earlier
+// formats do not record minCounter, so it rounds up, and all states and backup files of one cell give the same offset.
 func (h *Header) raiseCounterOffset(minCounter, timeUnixUs uint64) {
 	const offsetUnit = 1 << 52
 	if clockMinimum := timeUnixUs + h.CounterOffset; minCounter > clockMinimum || h.getMaxCounter() >= clockMinimum {
@@ -40,12 +41,26 @@ func (h *Header) GetMinGrantDelay() time.Duration {
 	return max(h.LongestLease, wire.DefaultSessionLease) + h.LongestLockDelay
 }
 
-// InitializeCounterOffset returns the effective minCounter of a new cell. That of a restored one follows the clock, so
-// that it exceeds the counters of the old cell, and of any cell that was restored from the same backup file.
+// InitializeCounterOffset returns the effective minCounter of a new cell of format 5. That of a restored one follows
+// the clock, so that it exceeds the counters of the old cell, and of any cell that was restored from the same file.
 func (h *Header) InitializeCounterOffset(minCounter, timeUnixUs uint64) uint64 {
 	h.raiseCounterOffset(minCounter, timeUnixUs)
 	if h.IsRestored {
 		return timeUnixUs + h.CounterOffset
 	}
 	return minCounter
+}
+
+// GetGeneration returns the generation of the cell.
+func (p Position) GetGeneration() uint64 { return p.CounterOffset / generation.Step }
+
+// InferGeneration returns the generation that a cell must exceed to replace the one that had p. It is above
+// GetGeneration if the counters are far ahead of the clock, or if an upgrade of that cell would raise its generation.
+func (p Position) InferGeneration(timeUnixUs uint64) uint64 {
+	if p.Format >= wire.StateFormat5 {
+		return max(p.GetGeneration(), generation.FindNearest(p.MaxCounter, timeUnixUs))
+	}
+	var upgraded Header
+	upgraded.raiseCounterOffset(p.MaxCounter, timeUnixUs)
+	return upgraded.CounterOffset / generation.Step
 }

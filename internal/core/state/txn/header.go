@@ -18,8 +18,8 @@ type Position struct {
 	Metadata   []byte
 	Revision   uint64
 	LeaseClock time.Duration
-	// CounterOffset is what a cold start or a restore adds to the time.
-	CounterOffset uint64
+	// CounterOffset is what a cold start adds to the time. MaxCounter is the highest revision, sequencer or session ID.
+	CounterOffset, MaxCounter uint64
 	// Checksum is a running hash of the effects of all entries.
 	Checksum uint64
 	// NeedsClock is true while sessions, lock-delays or retained results wait for the lease clock.
@@ -44,7 +44,7 @@ type format6Fields struct{}
 
 // format5Fields is zero before the upgrade to format 5.
 type format5Fields struct {
-	// CounterOffset bounds how far an operator's `--floor` has put the counters ahead of the Unix time in microseconds.
+	// CounterOffset is the generation times generation.Step. Format 5 only knows multiples of 2^52.
 	CounterOffset uint64
 	// BaseSessionCount is SessionCount after the last entry that did not refuse growth, or at a later upgrade.
 	BaseSessionCount uint64
@@ -92,8 +92,8 @@ func (h *Header) GetPosition(metadata []byte) Position {
 	}
 	return Position{
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
-		CounterOffset: h.CounterOffset,
-		LeaseClock:    h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
+		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(),
+		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
 	}
 }
 

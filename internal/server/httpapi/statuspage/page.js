@@ -36,6 +36,7 @@ async function renderMembers(_, health) {
       "Applied index": status.applied_index,
       "Revision": status.revision,
       "Cell ID": status.cell_id,
+      "Generation": status.generation,
       "Version": status.version,
     }),
     createSection(
