@@ -26,7 +26,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 // BenchmarkOperations measures one client of a local cell. cpu-ns/op is the client's CPU time alone.
 func BenchmarkOperations(b *testing.B) {
 	ctx := b.Context()
-	c := celltest.NewClient(b, client.Config{Endpoints: celltest.Start(b, celltest.Options{}).Endpoints()})
+	c := celltest.NewClient(b, client.Config{Endpoints: celltest.Start(b, celltest.Options{InjectsFaults: true}).Endpoints()})
 	session, err := c.NewSession(ctx)
 	require.NoError(b, err)
 	small, large, files := make([]byte, 256), make([]byte, client.MaxFileSizeBytes), cache.New(c, 1<<20)
@@ -77,7 +77,7 @@ func runConcurrently(b *testing.B, goroutineCount int, operation func(path strin
 // BenchmarkIdleClient reports the footprint of a client that has one session and both connections.
 func BenchmarkIdleClient(b *testing.B) {
 	const clientCount = 300
-	endpoints := celltest.Start(b, celltest.Options{}).Endpoints()
+	endpoints := celltest.Start(b, celltest.Options{InjectsFaults: true}).Endpoints()
 	measureFootprint := func() (usedBytes, goroutineCount float64) {
 		var memory runtime.MemStats
 		runtime.GC()

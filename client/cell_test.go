@@ -56,7 +56,7 @@ func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
 }
 
 func TestAdministrationFromInitializationToRestore(t *testing.T) {
-	cell, ctx := celltest.Start(t, celltest.Options{SkipInitialization: true}), celltest.NewContext(t)
+	cell, ctx := celltest.Start(t, celltest.Options{SkipInitialization: true, InjectsFaults: true}), celltest.NewContext(t)
 	operator := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
 	celltest.WaitUntil(t, func() error {
 		// A replica reports "recovering" until it has opened its data directory.

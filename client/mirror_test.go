@@ -58,7 +58,7 @@ func commitRandomChanges(ctx context.Context, writer *client.Client, paths []str
 // One writer records each state of a subtree that exceeds one response. Every snapshot must equal the state at its
 // revision, and a linearizable read must not precede the last acknowledged one.
 func TestSnapshotsAreNeverMixedDuringFailovers(t *testing.T) {
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	connect := func() *client.Client { return celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()}) }
 	writer, reader := connect(), connect()
 	var paths []string
@@ -234,7 +234,7 @@ func TestMirrorFailsOnlyWhileItLacksPermission(t *testing.T) {
 
 // BenchmarkSnapshots times each read on a cell of three processes, with files of 128 bytes.
 func BenchmarkSnapshots(b *testing.B) {
-	cell, ctx := celltest.Start(b, celltest.Options{}), b.Context()
+	cell, ctx := celltest.Start(b, celltest.Options{InjectsFaults: true}), b.Context()
 	c := celltest.NewClient(b, client.Config{Endpoints: cell.Endpoints()})
 	for _, fileCount := range []int{2, client.MaxGetFilesPaths, 100_000} {
 		directory, paths := fmt.Sprintf("/%d", fileCount), make([]string, fileCount)

@@ -44,8 +44,8 @@ func runProgram(t *testing.T, path string, arguments ...string) string {
 }
 
 func TestAlertsAndManualNameRealMetrics(t *testing.T) {
-	// Some metrics exist only on a primary with a backup. The silence timeout keeps a stall from causing an election.
-	cell := celltest.Start(t, celltest.Options{TLS: true, Arguments: []string{"--silence-timeout=5s"}})
+	// Some metrics exist only on a primary with a backup.
+	cell := celltest.Start(t, celltest.Options{TLS: true})
 	primary := cell.WaitForPrimary()
 	runAsOperator := func(arguments ...string) {
 		flags := append(celltest.BuildTLSArguments(cell.OperatorFiles), "--endpoints="+primary.ClientAddress)

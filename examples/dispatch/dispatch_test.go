@@ -35,7 +35,7 @@ func TestLateBookingOfAPausedOwnerIsRejected(t *testing.T) {
 		return
 	}
 	o.name, o.databasePath = "successor", filepath.Join(t.TempDir(), "dispatch?#.db")
-	o.endpoints = strings.Join(celltest.Start(t, celltest.Options{}).Endpoints(), ",")
+	o.endpoints = strings.Join(celltest.Start(t, celltest.Options{InjectsFaults: true}).Endpoints(), ",")
 	bookings, err := openStore(o.databasePath)
 	require.NoError(t, err)
 	defer bookings.Close()

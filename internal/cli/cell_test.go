@@ -17,7 +17,7 @@ import (
 )
 
 func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{SkipInitialization: true})
+	cell, runner := startTestCell(t, celltest.Options{SkipInitialization: true, InjectsFaults: true})
 	require.Contains(t, runner.run("status").requireExit(exitUnavailable, ""), "run 'lockcell init'")
 	require.NoError(t, cell.Replicas[0].Kill())
 	initialization := runner.start("init", "--floor=1000")

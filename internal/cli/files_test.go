@@ -45,7 +45,7 @@ func TestMessagesDistinguishFilesFromDirectories(t *testing.T) {
 }
 
 func TestConditionsAndRequestIDs(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	runner.run("put", "/a", "--if-exists").requireExit(exitConditionFailed, "does not exist")
 	first := runner.putFile("/a", "first", "--if-absent", "--request-id=create")
 	ifFirstRevision := fmt.Sprint("--if-revision=", first.ModifyRevision)
@@ -78,7 +78,7 @@ func TestUnknownOutcomeNamesTheRequestID(t *testing.T) {
 }
 
 func TestWatchContinuesAcrossFailover(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	start := runner.putFile("/other", "").Revision
 	watch := runner.start("watch", "/d", "-r", fmt.Sprint("--after-revision=", start))
 	for _, replica := range cell.Replicas {

@@ -33,7 +33,7 @@ func TestClientAndStatusFindAGatewayOnlyMember(t *testing.T) {
 
 func TestStatusChecksTheMembersWithoutTheAdminPermission(t *testing.T) {
 	t.Parallel()
-	cell, runner := startTestCell(t, celltest.Options{TLS: true, Arguments: []string{"--silence-timeout=5s"}})
+	cell, runner := startTestCell(t, celltest.Options{TLS: true})
 	cell.WaitUntilHealthy()
 	_, backups := cell.WaitForRoles()
 	require.NoError(t, backups[1].Kill())

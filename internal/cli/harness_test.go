@@ -49,11 +49,12 @@ func startTestCell(t *testing.T, options celltest.Options) (*celltest.Cell, comm
 }
 
 // startStableCell starts three replicas for a parallel test whose results depend on which one is the primary. A stall
-// shorter than the silence timeout causes no election, and a stopped backup counts as reachable for twice that time.
+// shorter than celltest.StableSilenceTimeout causes no election, and a stopped backup counts as reachable for twice
+// that time.
 func startStableCell(t *testing.T) (*celltest.Cell, commandRunner) {
 	t.Helper()
 	t.Parallel()
-	return startTestCell(t, celltest.Options{Arguments: []string{"--silence-timeout=5s"}})
+	return startTestCell(t, celltest.Options{})
 }
 
 func (r commandRunner) withFlags(flags ...string) commandRunner {

@@ -149,7 +149,7 @@ func startCellOfOtherUser(t *testing.T, clientAddress string) {
 
 func TestClientNeverWritesToTheCellOfAnotherUser(t *testing.T) {
 	celltest.SkipUnlessRoot(t)
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	stopped := cell.WaitForBackups()[0]
 	require.NoError(t, stopped.Kill())
 	startCellOfOtherUser(t, stopped.ClientAddress)

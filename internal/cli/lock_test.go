@@ -73,7 +73,7 @@ func TestLockReturnsTheStatusOfItsCommand(t *testing.T) {
 
 func TestLockExcludesAndFencesAcrossFailover(t *testing.T) {
 	const jobCount = 12
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	runner.putFile("/counter", "0")
 	var jobs []*commandProcess
 	for range jobCount {

@@ -38,7 +38,7 @@ func TestGetFilesPrintsAllOrNothing(t *testing.T) {
 }
 
 func TestMirrorLinkShowsOneRevisionDuringFailovers(t *testing.T) {
-	cell, r := startTestCell(t, celltest.Options{})
+	cell, r := startTestCell(t, celltest.Options{InjectsFaults: true})
 	writer, directory := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()}), t.TempDir()
 	r.putFile("/tree/x/y/constant", "c")
 	process := r.start("mirror", "/tree", directory, "--retention=1h")

@@ -36,7 +36,7 @@ func repeatUntilCleanup(t *testing.T, send func(context.Context)) {
 
 func TestTopNamesTheClientsOfEveryMember(t *testing.T) {
 	t.Parallel()
-	cell := celltest.Start(t, celltest.Options{TLS: true})
+	cell := celltest.Start(t, celltest.Options{TLS: true, InjectsFaults: true})
 	endpoints := cell.Endpoints()
 	runner := commandRunner{t: t, flags: []string{"--endpoints=" + endpoints[0]}}
 	operator := runner.withFlags(celltest.BuildTLSArguments(cell.OperatorFiles)...)

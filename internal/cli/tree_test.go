@@ -49,7 +49,7 @@ func (r commandRunner) requireProgress(changedFiles, unchangedFiles int, argumen
 }
 
 func TestTreeRoundTripAndRerun(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	files := map[string]string{"empty": "", ".hidden": "\x00\xff", `a b/ü\$(x)`: "name"}
 	for index := range 2500 {
 		files[fmt.Sprintf("small/%d/%d", index%7, index)] = fmt.Sprint(index)

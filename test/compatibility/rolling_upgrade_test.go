@@ -106,7 +106,7 @@ func (u *rollingUpgrade) requirePendingUpgrade(upgraded *localcell.Replica) {
 
 func TestRollingUpgradeFailsNoOperation(t *testing.T) {
 	previousExecutable := buildPreviousRelease(t)
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable})
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable, InjectsFaults: true})
 	u := &rollingUpgrade{
 		Cell: cell, t: t, previousExecutable: previousExecutable,
 		load: celltest.StartLoad(t, cell.Endpoints(), 1000), user: celltest.ConnectClient(t, cell.Endpoints()...),

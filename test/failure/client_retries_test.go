@@ -20,7 +20,7 @@ import (
 
 func TestCancelledAcquireLeavesNeitherHolderNorWaiter(t *testing.T) {
 	t.Parallel()
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	a, b, c := startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints())
 	const roundCount, roundsPerFailover = 200, 41
 	for round := range roundCount {
@@ -61,7 +61,7 @@ func receiveReply(messages <-chan clienttest.Message, matches func(*wire.Request
 
 func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 	t.Parallel()
-	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
+	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	c := startSessionClient(t, []string{cell.WaitForBackups()[0].ClientAddress})
 	withheld := c.network.Withhold(func(message clienttest.Message) bool {
 		return message.Request.GetAcquire() != nil || (message.Request.GetCancelAcquire() != nil && message.Response != nil)
@@ -87,7 +87,7 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 
 func TestRetriesReturnTheOriginalResultsAfterSnapshotAndRestart(t *testing.T) {
 	t.Parallel()
-	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
+	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	writer, other := startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints())
 	replies := writer.network.Withhold(func(message clienttest.Message) bool { return message.Response.GetTransaction() != nil })
 	transactions := map[string]*client.Transaction{}

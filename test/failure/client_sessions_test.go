@@ -27,7 +27,7 @@ const expiringLease = 5 * time.Second
 
 func TestFailoverChangesNoHolder(t *testing.T) {
 	t.Parallel()
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5})
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5, InjectsFaults: true})
 	contextByLock := map[*client.Lock]context.Context{}
 	for index := range 50 {
 		lock := startSessionClient(t, cell.Endpoints()).acquireLock(fmt.Sprint("/locks/", index))
@@ -50,7 +50,7 @@ func TestPausedHolderIsFencedOut(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
+	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	successor := startSessionClient(t, cell.Endpoints())
 	watcher, err := successor.Watch(ctx, "/counter", client.WatchOptions{})
 	require.NoError(t, err)
@@ -98,7 +98,7 @@ func runPausedHolder(t *testing.T, endpoints []string) {
 
 func TestExpiredWaiterIsNotGranted(t *testing.T) {
 	t.Parallel()
-	endpoints, ctx := celltest.Start(t, celltest.Options{}).Endpoints(), celltest.NewContext(t)
+	endpoints, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}).Endpoints(), celltest.NewContext(t)
 	a, c := startSessionClient(t, endpoints), startSessionClient(t, endpoints)
 	b := startSessionClient(t, endpoints, client.WithLease(expiringLease))
 	lock := a.acquireLock(contendedLockPath)
@@ -124,7 +124,7 @@ func TestExpiredWaiterIsNotGranted(t *testing.T) {
 
 func TestHolderStopsBeforeItsSuccessorIsGranted(t *testing.T) {
 	t.Parallel()
-	endpoints := celltest.Start(t, celltest.Options{}).Endpoints()
+	endpoints := celltest.Start(t, celltest.Options{InjectsFaults: true}).Endpoints()
 	var locks []*client.Lock
 	for path, shouldDeliver := range map[string]func(clienttest.Message) bool{
 		"/dropped": func(clienttest.Message) bool { return false },
@@ -164,7 +164,7 @@ func TestHolderStopsBeforeItsSuccessorIsGranted(t *testing.T) {
 
 func TestSessionSurvivesWhenBothGatewaysAreCutOff(t *testing.T) {
 	t.Parallel()
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5})
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5, InjectsFaults: true})
 	var ports localcell.PortReservations
 	defer ports.Close()
 	majority := cell.Endpoints()

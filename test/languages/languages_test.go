@@ -102,7 +102,7 @@ func TestGoPythonAndNodeWorkersShareAGroupThroughFailovers(t *testing.T) {
 		t.Skip("the test mostly drives other processes")
 	}
 	node, python := celltest.FindProgram(t, "node"), celltest.FindProgram(t, "python3")
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	f := &fleet{t, cell, celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()}), t.TempDir()}
 	require.NoError(t, f.operator.CreateGroup(celltest.NewContext(t), groupPath, 12, client.WithStartDelay(0), client.WithRebalanceDelay(0)))
 	goWorker, err := shards.Join(celltest.NewContext(t), f.operator, shards.Config{Path: groupPath, Name: "go"}, f.appendRecords)

@@ -33,7 +33,7 @@ func measureOperation(b *testing.B, prepare func(*fixture) func()) {
 	if b.N > 1 {
 		b.Fatal("the benchmark requires -benchtime 1x")
 	}
-	cell := celltest.Start(b, celltest.Options{})
+	cell := celltest.Start(b, celltest.Options{InjectsFaults: true})
 	f := newFixture(b, cell, *countDivisor)
 	run := prepare(f)
 	observers := observeCell(b, cell, func() {
@@ -53,7 +53,7 @@ func measureOperation(b *testing.B, prepare func(*fixture) func()) {
 
 func TestOperationsCompleteBesideSteadyClients(t *testing.T) {
 	const divisor = 256
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	for _, op := range operations {
 		if op.awaitsExpiry {
 			continue

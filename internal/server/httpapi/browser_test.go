@@ -51,7 +51,7 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	t.Parallel()
 	const markup = `<img src=x onerror="injected=1"><b>#?&%2F'`
 	page := startBrowser(t)
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	backups := cell.WaitForBackups()
 	api := connectToReplica(t, backups[0])
 	path := "/shards/" + url.PathEscape(markup)

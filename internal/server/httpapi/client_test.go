@@ -53,6 +53,13 @@ func startCell(t *testing.T) (*celltest.Cell, *apiClient) {
 	return cell, connectToReplica(t, cell.WaitForBackups()[0])
 }
 
+// startCellForFaults is like startCell, with celltest.Options.InjectsFaults.
+func startCellForFaults(t *testing.T) (*celltest.Cell, *apiClient) {
+	t.Helper()
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
+	return cell, connectToReplica(t, cell.WaitForBackups()[0])
+}
+
 // startSingleReplica returns a client of a cell that has neither elections nor relayed requests.
 func startSingleReplica(t *testing.T) *apiClient {
 	t.Helper()

@@ -23,7 +23,7 @@ func TestUninitializedReplicaIsLiveButNotReady(t *testing.T) {
 
 func TestReplicaWithoutMajorityAnswersNothing(t *testing.T) {
 	t.Parallel()
-	cell, api := startCell(t)
+	cell, api := startCellForFaults(t)
 	require.Equal(t, "primary", api.send("GET /v1/members", "").getField("role"))
 	survivor := cell.WaitForPrimary()
 	api = connectToReplica(t, survivor)
@@ -50,7 +50,7 @@ func TestReplicaWithoutMajorityAnswersNothing(t *testing.T) {
 // client overwrites those files and the primary dies. The gateway's resends must not revert them.
 func TestGatewayResendDoesNotRevertLaterWrite(t *testing.T) {
 	const writerCount = 32
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5})
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5, InjectsFaults: true})
 	backups := cell.WaitForBackups()
 	gateway, writer, other := backups[0], connectToReplica(t, backups[0]), connectToReplica(t, backups[1])
 	var unacknowledgedPaths sync.Map

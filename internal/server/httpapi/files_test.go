@@ -60,7 +60,7 @@ func TestConditionalRequests(t *testing.T) {
 }
 
 func TestRetryReturnsOriginalResultAfterFailover(t *testing.T) {
-	cell, api := startCell(t)
+	cell, api := startCellForFaults(t)
 	original := api.send("PUT /v1/files/a", "first", "Idempotency-Key: k").requireSuccess()
 	api.send("PUT /v1/files/a", "second").requireSuccess()
 	cell.RestartPrimary()

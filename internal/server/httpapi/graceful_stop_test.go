@@ -36,7 +36,7 @@ func startStop(t *testing.T, replica *localcell.Replica) (stopped <-chan error) 
 }
 
 func TestGracefulStopFinishesAWriteThatHasBegun(t *testing.T) {
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	primary, other := cell.WaitForPrimary(), connectToReplica(t, cell.WaitForBackups()[0])
 	api := connectToReplica(t, primary)
 	api.client.Transport.(*http.Transport).ExpectContinueTimeout = celltest.Timeout
@@ -59,7 +59,7 @@ func TestGracefulStopFinishesAWriteThatHasBegun(t *testing.T) {
 // Each writer continues until the replica refuses its connection, which proves that the write had no effect.
 func TestGracefulStopFailsNoWriteOfABusyClient(t *testing.T) {
 	const writerCount = 16
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	primary := cell.WaitForPrimary()
 	var writers errgroup.Group
 	var startedCount atomic.Int64
@@ -91,7 +91,7 @@ func TestGracefulStopFailsNoWriteOfABusyClient(t *testing.T) {
 }
 
 func TestGracefulStopAnswersALockWaitAndKeepsItsWaiter(t *testing.T) {
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	backups := cell.WaitForBackups()
 	api, other := connectToReplica(t, backups[0]), connectToReplica(t, backups[1])
 	holderID, waiterID := api.createSession("holder"), api.createSession("waiter")

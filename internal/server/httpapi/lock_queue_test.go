@@ -13,7 +13,7 @@ import (
 func formatClaim(sessionID string) string { return fmt.Sprintf(`{"session_id": %q}`, sessionID) }
 
 func TestQueuePositionOutlastsPollsAndReplicas(t *testing.T) {
-	lock := newContendedLock(t)
+	lock := contendForLock(startCellForFaults(t))
 	primary, poll := lock.connectToBackup(), "GET /v1/lock-queue/l?session_id="+lock.waiterID
 	connectToReplica(t, primary).send("POST /v1/lock-queue/l", formatClaim(lock.waiterID)).requireStatus(http.StatusNoContent)
 	lock.send("POST /v1/lock-queue/l", formatClaim(lock.createSession("later"))).requireStatus(http.StatusNoContent)

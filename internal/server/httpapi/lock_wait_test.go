@@ -34,7 +34,10 @@ type contendedLock struct {
 
 func newContendedLock(t *testing.T) *contendedLock {
 	t.Helper()
-	cell, api := startCell(t)
+	return contendForLock(startCell(t))
+}
+
+func contendForLock(cell *celltest.Cell, api *apiClient) *contendedLock {
 	lock := &contendedLock{apiClient: api, cell: cell, holderID: api.createSession("holder"), waiterID: api.createSession("waiter")}
 	lock.sequencer = api.acquireLock("/l", lock.holderID)
 	return lock
@@ -76,7 +79,7 @@ var keyVariants = [][]string{nil, {keyHeader}}
 
 func TestWaitKeepsQueuePositionAcrossFailover(t *testing.T) {
 	for _, headers := range keyVariants {
-		lock := newContendedLock(t)
+		lock := contendForLock(startCellForFaults(t))
 		primary := lock.connectToBackup()
 		wait := lock.startWait(t.Context(), lock.apiClient, longWaitMs, headers...)
 		lock.waitForWaiterCount("/l", 1)
@@ -238,7 +241,7 @@ func TestUnknownOutcomeLeavesNoWaiterAndCanBeRetried(t *testing.T) {
 
 func TestRetryAfterItsReplicaWasKilled(t *testing.T) {
 	for _, headers := range keyVariants {
-		lock := newContendedLock(t)
+		lock := contendForLock(startCellForFaults(t))
 		primary := lock.connectToBackup()
 		original := lock.startWait(t.Context(), connectToReplica(t, primary), longWaitMs, headers...)
 		lock.waitForWaiterCount("/l", 1)

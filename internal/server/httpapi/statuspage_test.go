@@ -34,7 +34,7 @@ func (b *browser) searchPath(text string) {
 func TestStatusPageFollowsAnOutageWhileTextIsSelected(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5})
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5, InjectsFaults: true})
 	api := connectToReplica(t, cell.Replicas[0])
 	page.Navigate(api.baseURL)
 	page.waitForText("healthy", "Updated ", "caught up")
@@ -149,7 +149,7 @@ func TestStatusPageWithRestrictedCertificate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test only drives other processes")
 	}
-	cell := celltest.Start(t, celltest.Options{TLS: true})
+	cell := celltest.Start(t, celltest.Options{TLS: true, InjectsFaults: true})
 	runAsOperator := func(arguments ...string) {
 		flags := append(celltest.BuildTLSArguments(cell.OperatorFiles), "--endpoints="+strings.Join(cell.Endpoints(), ","))
 		output, err := exec.CommandContext(t.Context(), celltest.GetBinary(t), append(flags, arguments...)...).CombinedOutput()

@@ -67,7 +67,7 @@ func (r *eventReader) readEvent() eventBlock {
 }
 
 func TestWatchResumesAfterWholeRevisions(t *testing.T) {
-	cell, api := startCell(t)
+	cell, api := startCellForFaults(t)
 	start := api.send("GET /v1/directories/d", "").getField("revision")
 	api.send("PUT /v1/files/dd", "").requireSuccess()
 	revision := api.send("POST /v1/transactions",

@@ -89,7 +89,7 @@ func acquireLock(t *testing.T, connected *client.Client, path string) *client.Lo
 
 func TestRestoredCellReissuesNoSequencerAndRejectsEarlierState(t *testing.T) {
 	t.Parallel()
-	cell, path := celltest.Start(t, celltest.Options{}), filepath.Join(t.TempDir(), "cell.backup")
+	cell, path := celltest.Start(t, celltest.Options{InjectsFaults: true}), filepath.Join(t.TempDir(), "cell.backup")
 	earlier := connectClient(t, cell)
 	savedLock := acquireLock(t, earlier, "/shard")
 	savedFile, err := earlier.Put(celltest.NewContext(t), "/file", []byte("saved"))
@@ -155,7 +155,7 @@ func TestRestoredCellOutlastsALeaseThatBeganAfterTheBackup(t *testing.T) {
 
 func TestBackupUnderLoadHoldsPrefixOfWrites(t *testing.T) {
 	t.Parallel()
-	cell, path := celltest.Start(t, celltest.Options{}), filepath.Join(t.TempDir(), "cell.backup")
+	cell, path := celltest.Start(t, celltest.Options{InjectsFaults: true}), filepath.Join(t.TempDir(), "cell.backup")
 	writer := connectClient(t, cell)
 	var acknowledgedCount atomic.Int64
 	var writers sync.WaitGroup
@@ -184,7 +184,7 @@ func TestBackupUnderLoadHoldsPrefixOfWrites(t *testing.T) {
 
 func TestInitRefusesReplicaWithoutTheBackup(t *testing.T) {
 	t.Parallel()
-	cell := celltest.Start(t, celltest.Options{SkipInitialization: true})
+	cell := celltest.Start(t, celltest.Options{SkipInitialization: true, InjectsFaults: true})
 	replaceData(t, cell, func(dataDirectory string) (err error) {
 		if dataDirectory != cell.Replicas[2].DataDirectory {
 			_, err = runBackupCommand(t, "restore", fixtureBackupPath, "--data-dir", dataDirectory)

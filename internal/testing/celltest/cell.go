@@ -27,6 +27,9 @@ const (
 	defaultReplicaCount = 3
 	// Timeout bounds every wait in a test. It is long enough for an overloaded machine.
 	Timeout = 60 * time.Second
+	// StableSilenceTimeout is the silence timeout of a cell without Options.InjectsFaults. With the product's default,
+	// a short stall of the machine causes an election, which makes the outcome of a request unknown.
+	StableSilenceTimeout = 5 * time.Second
 )
 
 var shortStallPattern = regexp.MustCompile(`.*consensus was stalled.*ms\n`)
@@ -34,6 +37,9 @@ var shortStallPattern = regexp.MustCompile(`.*consensus was stalled.*ms\n`)
 // Options configure Start. The zero value is an initialized cell of three replicas without TLS.
 type Options struct {
 	ReplicaCount int
+	// InjectsFaults keeps the product's default timeouts. Set it in a test that kills, pauses or overloads a replica or
+	// a client, and in a benchmark. Without it, a cell of several replicas has StableSilenceTimeout.
+	InjectsFaults bool
 	// Executable replaces the binary of the current source.
 	Executable string
 	// TLS gives every replica a certificate of Cell.Authority.
@@ -64,6 +70,10 @@ type Cell struct {
 func Start(t testing.TB, options Options) *Cell {
 	t.Helper()
 	cell := &Cell{t: t}
+	if !options.InjectsFaults && options.ReplicaCount != 1 {
+		// A flag in options.Arguments comes later, and overrides this one.
+		options.Arguments = append([]string{"--silence-timeout=" + StableSilenceTimeout.String()}, options.Arguments...)
+	}
 	config := localcell.Config{
 		Executable:   cmp.Or(options.Executable, GetBinary(t)),
 		Directory:    t.TempDir(),

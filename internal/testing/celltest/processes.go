@@ -29,7 +29,7 @@ func SelectSize[T any](reduced, full T) T {
 	return reduced
 }
 
-// StartProcesses is Start for a parallel test that -short skips, because the race detector
+// StartProcesses is Start with Options.InjectsFaults, for a parallel test that -short skips, because the race detector
 // does not observe other processes.
 func StartProcesses(t *testing.T, options Options) *Cell {
 	t.Helper()
@@ -37,6 +37,7 @@ func StartProcesses(t *testing.T, options Options) *Cell {
 		t.Skip("the test only drives other processes")
 	}
 	t.Parallel()
+	options.InjectsFaults = true
 	return Start(t, options)
 }
 

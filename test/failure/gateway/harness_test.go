@@ -30,7 +30,7 @@ const outageText = "has had no primary or has been far behind"
 
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
-	options.ReplicaCount = celltest.SelectSize(3, 5)
+	options.ReplicaCount, options.InjectsFaults = celltest.SelectSize(3, 5), true
 	return celltest.Start(t, options)
 }
 

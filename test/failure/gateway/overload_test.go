@@ -175,7 +175,7 @@ func TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded(t *testing.T) {
 
 func TestReplicaAtItsDescriptorLimitKeepsItsPeersAndFiles(t *testing.T) {
 	const descriptorLimit = 512
-	cell := celltest.Start(t, celltest.Options{})
+	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	limited := cell.WaitForBackups()[0]
 	require.NoError(t, limited.Kill())
 	limited.Arguments = append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, descriptorLimit), limited.Executable}, limited.Arguments...)

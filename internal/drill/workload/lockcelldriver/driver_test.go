@@ -18,7 +18,7 @@ var protocols = []string{workload.ProtocolNative, workload.ProtocolHTTP}
 func TestDriverRecordsEveryCall(t *testing.T) {
 	for _, protocol := range protocols {
 		t.Run(protocol, func(t *testing.T) {
-			cell := celltest.Start(t, celltest.Options{})
+			cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 			subject := drivertest.Subject{Driver: &Driver{}, Protocol: protocol, KillPrimary: cell.RestartPrimary}
 			for _, replica := range cell.Replicas {
 				subject.Replicas = append(subject.Replicas,

@@ -30,7 +30,7 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestHTTPClientLeavesASilentReplicaAndStoresNoResults(t *testing.T) {
-	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
+	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	other := cell.WaitForPrimary()
 	silent := cell.Replicas[(slices.Index(cell.Replicas, other)+1)%len(cell.Replicas)]
 	writer, err := history.Create(filepath.Join(t.TempDir(), "history"))
