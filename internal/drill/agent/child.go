@@ -23,7 +23,7 @@ const (
 // parentDescriptor is the socket through which a child receives the calls of its agent.
 const parentDescriptor = 3
 
-// child is a worker or proxy process.
+// child is a worker, proxy or agent process.
 type child struct {
 	name    string
 	logPath string
@@ -36,6 +36,20 @@ func (r *run) startChild(command, name string) (*child, error) {
 	if err != nil {
 		return nil, err
 	}
+	started, err := startChildProcess(name, localcell.ProcessConfig{
+		Executable: r.config.Executable, Arguments: []string{"drill", command}, LogPath: logPath,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.children = append(r.children, started)
+	return started, nil
+}
+
+// startChildProcess gives the process a socket as parentDescriptor.
+func startChildProcess(name string, config localcell.ProcessConfig) (*child, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("create the socket of %s: %w", name, err)
@@ -46,17 +60,12 @@ func (r *run) startChild(command, name string) (*child, error) {
 	if err != nil {
 		return nil, err
 	}
-	process, err := localcell.StartProcess(localcell.ProcessConfig{
-		Executable: r.config.Executable, Arguments: []string{"drill", command}, LogPath: logPath, ExtraFiles: []*os.File{childSocket},
-	})
+	config.ExtraFiles = []*os.File{childSocket}
+	process, err := localcell.StartProcess(config)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	started := &child{name: name, logPath: logPath, process: process, client: rpc.NewClient(conn)}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.children = append(r.children, started)
-	return started, nil
+	return &child{name: name, logPath: config.LogPath, process: process, client: rpc.NewClient(conn)}, nil
 }
 
 func adoptSocket(descriptor int) (net.Conn, error) {

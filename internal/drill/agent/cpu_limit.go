@@ -44,7 +44,7 @@ func (r *replica) limitCPU(ctx context.Context, request LimitCPURequest) (coreCo
 	coreCount = float64(last.CPU-first.CPU) / float64(last.Time-first.Time) * float64(request.Percent) / 100
 	r.cpuGroup, err = newCPUGroup(coreCount)
 	if err != nil {
-		return 0, fmt.Errorf("create a cgroup for replica %s, which needs root or a delegated cgroup: %w", r.listen.Name, err)
+		return 0, fmt.Errorf("create a cgroup for replica %s: %w", r.listen.Name, err)
 	}
 	return coreCount, r.applyCPULimitLocked()
 }

@@ -53,10 +53,9 @@ func createFilter(ctx context.Context, members []system.Member, localIndex int) 
 			return nil, fmt.Errorf("network nftables needs a separate machine for each replica, but %s resolves to %s here", member.Host, destination)
 		}
 		sources = append(sources, source)
-		endpoints = append(endpoints, network.Endpoint{
-			Name: member.Name, Address: destination,
-			PeerPorts: []int{member.PeerPort, member.AuxiliaryPort}, ClientPorts: []int{member.ClientPort, member.HTTPPort},
-		})
+		endpoint := DescribeEndpoint(member)
+		endpoint.Address = destination
+		endpoints = append(endpoints, endpoint)
 	}
 	local := endpoints[localIndex]
 	for index, source := range sources {
@@ -66,6 +65,14 @@ func createFilter(ctx context.Context, members []system.Member, localIndex int) 
 		}
 	}
 	return network.NewFilter(local, endpoints)
+}
+
+// DescribeEndpoint returns the name and the ports of member.
+func DescribeEndpoint(member system.Member) network.Endpoint {
+	return network.Endpoint{
+		Name:      member.Name,
+		PeerPorts: []int{member.PeerPort, member.AuxiliaryPort}, ClientPorts: []int{member.ClientPort, member.HTTPPort},
+	}
 }
 
 // findRoute connects a UDP socket, which sends nothing.

@@ -5,6 +5,7 @@
 package agent
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/control"
@@ -72,7 +73,11 @@ type OpenRequest struct {
 	Network string
 	// HasClientFaults is true if a network fault affects the traffic of workers.
 	HasClientFaults bool
-	NeedsProfiling  bool
+	// AnnouncesZones makes the workers tell the proxies their zones.
+	AnnouncesZones bool
+	// NeedsShaper is true if the machine must delay or limit packets.
+	NeedsShaper                                     bool
+	NeedsProfiling, NeedsCPULimits, NeedsDiskLimits bool
 	// HasBystander gives a second principal access, so that the cell limits each to its share.
 	HasBystander bool
 }
@@ -81,6 +86,8 @@ type OpenRequest struct {
 type OpenReply struct {
 	Version   string
 	CoreCount int
+	// ShaperAddress is the address of the machine if it has a shaper.
+	ShaperAddress netip.Addr
 }
 
 // Credentials holds PEM data. The zero value means no TLS.
@@ -164,6 +171,7 @@ type ProfileRequest struct {
 // StartWorkerRequest starts the worker process whose history is FormatHistoryPath(Index).
 type StartWorkerRequest struct {
 	Index       int
+	Zone        string
 	Credentials Credentials
 }
 

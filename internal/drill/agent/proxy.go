@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/network/localuser"
 )
 
@@ -24,6 +26,7 @@ const (
 type ProxyConfig struct {
 	System          string
 	Listen, Backend system.Member
+	ReadsZones      bool
 }
 
 // startProxy starts one process for each replica, because the connections of a full-size drill
@@ -33,9 +36,30 @@ func (r *replica) startProxy(ctx context.Context, advertised system.Member) (err
 		return err
 	}
 	config := ProxyConfig{System: r.run.system.Name(), Listen: advertised, Backend: r.getLocalAddresses()}
-	config.Listen.Host = r.listen.Host
+	config.Listen.Host, config.ReadsZones = r.listen.Host, r.run.request.AnnouncesZones
 	_, err = callChild(ctx, r.proxy, openProxy, config)
 	return err
+}
+
+// zoneAnnouncingDriver is the driver of workers whose connections all lead to proxies with ReadsZones.
+type zoneAnnouncingDriver struct {
+	workload.Driver
+	zone string
+}
+
+func (d zoneAnnouncingDriver) Connect(ctx context.Context, config workload.ClientConfig) (workload.Client, error) {
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		if err := network.AnnounceZone(conn, d.zone); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
+		return conn, nil
+	}
+	return d.Driver.Connect(ctx, config)
 }
 
 // RunProxyProcess is the main function of ProxyCommand.
@@ -85,6 +109,8 @@ func (p *proxyService) Open(config ProxyConfig, _ *control.Empty) error {
 		readSource := network.ReadClientSource
 		if port == listen.PeerPort {
 			readSource = identifier.ReadPeerName
+		} else if config.ReadsZones {
+			readSource = network.ReadClientZone
 		}
 		p.group.Go(func() error { return p.proxy.Serve(p.ctx, listener, backend.FormatAddress(backendPort), readSource) })
 	}

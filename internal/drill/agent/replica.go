@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/network"
+	"github.com/rookline/lockcell/internal/drill/slowdisk"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/continuity"
@@ -34,6 +35,7 @@ type replica struct {
 	admin     system.Admin
 	proxy     *child
 	packets   packetCounter
+	disk      slowdisk.Disk
 	// process is the latest process, or nil before the first start.
 	process atomic.Pointer[replicaProcess]
 
@@ -44,11 +46,16 @@ type replica struct {
 	filter  *network.Filter
 	// cpuGroup is nil without a CPU limit.
 	cpuGroup *cpuGroup
+	// slowdown is the goroutine of SlowReplica, which cancelSlowdown ends.
+	slowdown       sync.WaitGroup
+	cancelSlowdown context.CancelFunc
 }
 
 type replicaProcess struct {
 	*localcell.Process
-	isPaused atomic.Bool
+	// pauseMutex keeps a slowdown from resuming a paused process.
+	pauseMutex sync.Mutex
+	isPaused   atomic.Bool
 	// isStopRequested is set before the drill signals the process to exit.
 	isStopRequested atomic.Bool
 }
@@ -119,12 +126,8 @@ func (r *replica) applyAction(ctx context.Context, action Action) error {
 			return fmt.Errorf("%w; its log ends with:\n%s", err, localcell.ReadLogTail(r.logPath))
 		}
 		return nil
-	case action == ActionPause:
-		process.isPaused.Store(true)
-		return process.Pause()
-	case action == ActionResume:
-		process.isPaused.Store(false)
-		return process.Signal(syscall.SIGCONT)
+	case action == ActionPause, action == ActionResume:
+		return process.setPaused(action == ActionPause)
 	}
 	return errors.New("unknown action")
 }
@@ -150,6 +153,9 @@ func (r *replica) startLocked() error {
 		return err
 	}
 	config.LogPath = r.logPath
+	if r.run.request.NeedsDiskLimits {
+		config.PrepareThread = r.disk.AttachToThread
+	}
 	process, err := localcell.StartProcess(config)
 	if err == nil {
 		r.process.Store(&replicaProcess{Process: process})
@@ -171,6 +177,8 @@ func (r *replica) checkUnexpectedExit() error {
 func (r *replica) close() (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.endSlowdownLocked()
+	r.disk.SetLimit(slowdisk.Limit{})
 	if process := r.process.Load(); process != nil {
 		process.isStopRequested.Store(true)
 		err = process.Kill()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/sampler"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/server/localcell"
@@ -39,6 +41,9 @@ type run struct {
 	resultDirectory string
 	ports           localcell.PortReservations
 	sampler         *sampler.Sampler
+	// shaper is nil unless the request needs one.
+	shaper  *network.Shaper
+	address netip.Addr
 	// workers maps the index of a worker process to its *child.
 	workers sync.Map
 
@@ -46,6 +51,7 @@ type run struct {
 	replicas    []*replica
 	children    []*child
 	resultPaths []string
+	endpoints   []network.Endpoint
 }
 
 func newRun(config Config, request OpenRequest) (*run, error) {
@@ -140,5 +146,5 @@ func (r *run) readResult(request ReadResultRequest) ([]byte, error) {
 
 func (r *run) close() error {
 	r.sampler.Stop()
-	return errors.Join(r.stopProcesses(), r.ports.Close(), os.RemoveAll(r.directory))
+	return errors.Join(r.stopProcesses(), r.closeShaper(), r.ports.Close(), os.RemoveAll(r.directory))
 }

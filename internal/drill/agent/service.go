@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,11 @@ func (s *service) OpenRun(request OpenRequest, reply *OpenReply) error {
 	}
 	s.run.Store(run)
 	*reply = OpenReply{Version: version.String(), CoreCount: runtime.GOMAXPROCS(0)}
-	return nil
+	if err := checkPrivileges(&request); err != nil {
+		return err
+	}
+	reply.ShaperAddress, err = run.openShaper(ctx)
+	return err
 }
 
 func (s *service) ReadClock(_ control.Empty, reply *time.Duration) error {
@@ -93,7 +98,9 @@ func (s *service) SetMembers(members []system.Member, _ *control.Empty) error {
 }
 
 func (s *service) SetNetworkRules(rules network.Rules, _ *control.Empty) error {
-	return s.useAllReplicas(func(r *replica) error { return r.setNetworkRules(s.ctx, rules) })
+	return cmp.Or(
+		s.useRun(func(r *run) error { return r.setShaperRules(rules) }),
+		s.useAllReplicas(func(r *replica) error { return r.setNetworkRules(s.ctx, rules) }))
 }
 
 func (s *service) ControlReplica(request ControlRequest, reply *ControlReply) error {

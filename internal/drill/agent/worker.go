@@ -28,6 +28,8 @@ type WorkerConfig struct {
 	HistoryPath string
 	TLS         system.TLSFiles
 	Options     map[string]string
+	// AnnouncedZone, unless it is empty, starts each connection.
+	AnnouncedZone string
 }
 
 func formatWorkerName(index int) string { return fmt.Sprintf("worker-%d", index) }
@@ -40,6 +42,9 @@ func FormatHistoryPath(index int) string {
 func (r *run) startWorkerProcess(ctx context.Context, request StartWorkerRequest) (err error) {
 	name := formatWorkerName(request.Index)
 	config := WorkerConfig{System: r.system.Name(), Options: r.request.ServeOptions}
+	if r.request.AnnouncesZones {
+		config.AnnouncedZone = request.Zone
+	}
 	if err := r.system.ValidateOptions(config.Options, request.Credentials.CA != nil); err != nil {
 		return err
 	}
@@ -90,6 +95,9 @@ func (w *workerService) Open(config WorkerConfig, _ *control.Empty) error {
 	driver, err := selected.NewDriver(config.TLS, config.Options)
 	if err != nil {
 		return err
+	}
+	if config.AnnouncedZone != "" {
+		driver = zoneAnnouncingDriver{driver, config.AnnouncedZone}
 	}
 	if w.history, err = history.Create(config.HistoryPath); err != nil {
 		return err

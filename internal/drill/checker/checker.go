@@ -110,6 +110,7 @@ type analysis struct {
 	frontier      frontier
 	// certainOutages are the times without a majority; possibleOutages also cover injection and recovery.
 	certainOutages, possibleOutages intervalSet
+	partitionsByZone                map[string][]workerFault
 	// stalls are the times at which the lease clock may have stood still.
 	stalls intervalSet
 	// revisionGaps are the times of over stallThreshold in which no client saw a new revision.
@@ -126,7 +127,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		directory: directory, run: run, findings: newFindings(), progress: startProgress(options.Progress),
 		repeats:        newRepeatFilter(measureHistoryBytes(directory, run)),
 		certainOutages: findCertainOutages(run), possibleOutages: findPossibleOutages(run),
-		observedOutages: intervalSet{{0, never}},
+		observedOutages: intervalSet{{0, never}}, partitionsByZone: listZonePartitions(run),
 	}
 	defer a.progress.stop()
 	for _, message := range run.Errors {

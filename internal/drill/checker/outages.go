@@ -30,7 +30,7 @@ func newFaultWindow(start, end time.Duration, fault history.Fault) faultWindow {
 }
 
 func removesReplicas(fault *history.Fault) bool {
-	return fault.Kind != history.FaultLink && fault.Kind != history.FaultTransfer
+	return !fault.Kind.IsDegradation() && fault.Kind != history.FaultTransfer
 }
 
 // findCertainOutages returns the times at which no majority of replicas could communicate.

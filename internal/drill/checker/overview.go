@@ -30,9 +30,10 @@ type overview struct {
 // overviewBuilder is the first pass over some of the files.
 type overviewBuilder struct {
 	overview
-	analysis     *analysis
-	openWatches  map[uint64]*watch
-	observations frontier // not yet merged into analysis.frontier
+	analysis        *analysis
+	openWatches     map[uint64]*watch
+	observations    frontier // not yet merged into analysis.frontier
+	isolatedWorkers map[uint64]bool
 }
 
 // maxBatchedObservations bounds overviewBuilder.observations. Every file sees most revisions, so a whole frontier
@@ -51,7 +52,7 @@ func (a *analysis) buildOverview(ctx context.Context) bool {
 	a.progress.startStage("step 1 of 3, reading", 0)
 	parts, failures := history.Scan(ctx, a.directory, a.run, func() *overviewBuilder {
 		return &overviewBuilder{
-			analysis: a, openWatches: map[uint64]*watch{},
+			analysis: a, openWatches: map[uint64]*watch{}, isolatedWorkers: map[uint64]bool{},
 			overview: overview{sessions: sessionTable{}, health: Health{}, groups: groupTable{}, unknownFences: map[uint64]entry{}},
 		}
 	})
@@ -107,6 +108,7 @@ func (s *overviewBuilder) Visit(fileIndex, recordIndex int, record *history.Reco
 		}
 	}
 	s.sessions.observeRecord(record, &e)
+	s.isolateZoneWorker(fileIndex, record.Worker)
 	switch record.Kind {
 	case history.KindWorkerCrash:
 		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{record.Completed, never}, e.source})

@@ -35,6 +35,7 @@ func New(config Config) *cobra.Command {
 		newRunCommand(config), newCheckCommand(), newCompareCommand(), newListCommand(), newShowCommand(config), newAgentCommand(config),
 		newChildCommand(config, agent.WorkerCommand, agent.RunWorkerProcess),
 		newChildCommand(config, agent.ProxyCommand, agent.RunProxyProcess),
+		newChildCommand(config, agent.NamespaceCommand, agent.RunNamespaceProcess),
 		&cobra.Command{
 			Use: launcher.Subcommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(1),
 			RunE: func(_ *cobra.Command, arguments []string) error { return launcher.Run(arguments) },
@@ -87,7 +88,7 @@ func newListCommand() *cobra.Command {
 		Use: "ls", Short: "List the standard drills", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, name := range drills.ListNames() {
-				fmt.Fprintf(command.OutOrStdout(), "%-18s %s\n", name, drills.GetSummary(name))
+				fmt.Fprintf(command.OutOrStdout(), "%-20s %s\n", name, drills.GetSummary(name))
 			}
 			return nil
 		},

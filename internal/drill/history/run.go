@@ -90,7 +90,17 @@ const (
 	FaultLink      FaultKind = "link"     // slow or lossy
 	FaultTransfer  FaultKind = "transfer" // the primary is asked to hand over, and stays available
 	FaultRemove    FaultKind = "remove"   // the cell has one member fewer until the repair
+
+	FaultSlow      FaultKind = "slow" // the process runs for only a part of the time
+	FaultLinkLimit FaultKind = "link_limit"
+	FaultDiskLimit FaultKind = "disk_limit"
+	FaultZoneDelay FaultKind = "zone_delay" // Replicas are the members of both zones
 )
+
+// IsDegradation reports whether a fault of this kind slows its replicas down, but leaves them running and connected.
+func (k FaultKind) IsDegradation() bool {
+	return slices.Contains([]FaultKind{FaultLink, FaultSlow, FaultLinkLimit, FaultDiskLimit, FaultZoneDelay}, k)
+}
 
 // Fault is one injected fault. It was certainly in effect from Injected to Repaired.
 type Fault struct {
@@ -101,6 +111,8 @@ type Fault struct {
 	Repaired time.Duration `json:"repaired_ns"` // read before the revive, resume or heal began
 	// IncludesClients is true if a network fault also applies between Replicas and the workers.
 	IncludesClients bool `json:"includes_clients,omitempty"`
+	// Zone is set if Replicas are the members of a zone, and a network fault puts its workers on their side.
+	Zone string `json:"zone,omitempty"`
 }
 
 // IsPartition reports whether f drops the traffic between its replicas and the rest, in one direction or both.

@@ -9,14 +9,10 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// tableOwnerFlag is NFT_TABLE_F_OWNER (Linux 5.12): the kernel deletes the table when the netlink
-	// socket that created it is closed.
-	tableOwnerFlag         = 2
 	loopbackInterfaceIndex = 1
 
 	sourceAddressOffset   = 12
@@ -29,7 +25,7 @@ const (
 	streamFlags = 0x0d
 )
 
-// Endpoint is a replica as the kernel sees it.
+// Endpoint is a replica or, without ports, a worker machine as the kernel sees it.
 type Endpoint struct {
 	Name string
 	// Address is an IPv4 address that no other replica and no worker uses.
@@ -44,8 +40,7 @@ type Endpoint struct {
 // Packets between replicas are dropped at the receiver, so that the sender's TCP backs off as it
 // would on a real network. Every replica of the cell therefore needs a Filter.
 type Filter struct {
-	conn          *nftables.Conn
-	table         *nftables.Table
+	*ownedTable
 	input, output *nftables.Chain
 	local         Endpoint
 	peers         []Endpoint
@@ -53,52 +48,17 @@ type Filter struct {
 
 // NewFilter creates an empty table for the replica local. peers may include local.
 func NewFilter(local Endpoint, peers []Endpoint) (*Filter, error) {
-	table := &nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprintf("lockcell_drill_%d", local.PeerPorts[0])}
-	var socket *netlink.Conn
-	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(opened *netlink.Conn) error {
-		socket = opened
-		return nil
-	}))
+	table, err := createOwnedTable(nftables.TableFamilyIPv4, fmt.Sprintf("lockcell_drill_%d", local.PeerPorts[0]))
 	if err != nil {
-		return nil, fmt.Errorf("open nftables: %w", err)
+		return nil, err
 	}
-	filter := &Filter{conn: conn, table: table, local: local, peers: peers}
-	if err = createOwnedTable(socket, table); err == nil {
-		filter.input = filter.addChain("input", nftables.ChainHookInput)
-		filter.output = filter.addChain("output", nftables.ChainHookOutput)
-		err = conn.Flush()
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create nftables table %s, which requires CAP_NET_ADMIN and Linux 5.12: %w", table.Name, err), filter.Close())
+	filter := &Filter{ownedTable: table, local: local, peers: peers}
+	filter.input = filter.addChain("input", nftables.ChainHookInput)
+	filter.output = filter.addChain("output", nftables.ChainHookOutput)
+	if err := filter.commitChanges(); err != nil {
+		return nil, errors.Join(err, filter.Close())
 	}
 	return filter, nil
-}
-
-// createOwnedTable sends the request itself because nftables.Conn.AddTable ignores Table.Flags.
-func createOwnedTable(socket *netlink.Conn, table *nftables.Table) error {
-	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: []byte(table.Name + "\x00")},
-		{Type: unix.NFTA_TABLE_FLAGS, Data: binary.BigEndian.AppendUint32(nil, tableOwnerFlag)},
-	})
-	if err != nil {
-		return err
-	}
-	batchHeader := []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
-	_, err = socket.SendMessages([]netlink.Message{
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batchHeader},
-		{
-			Header: netlink.Header{
-				Type:  unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE,
-				Flags: netlink.Request | netlink.Acknowledge | netlink.Create | netlink.Excl,
-			},
-			Data: append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
-		},
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batchHeader},
-	})
-	if err == nil {
-		_, err = socket.Receive()
-	}
-	return err
 }
 
 func (f *Filter) addChain(name string, hook *nftables.ChainHook) *nftables.Chain {
@@ -107,8 +67,8 @@ func (f *Filter) addChain(name string, hook *nftables.ChainHook) *nftables.Chain
 	})
 }
 
-// SetRules atomically replaces the faults. It ignores delays and bandwidth limits, and must not be
-// called concurrently.
+// SetRules atomically replaces the faults. It leaves delays, limits and the zones of workers to a Shaper,
+// and must not be called concurrently.
 func (f *Filter) SetRules(rules Rules) error {
 	f.conn.FlushTable(f.table)
 	for _, peer := range f.peers {
@@ -126,10 +86,7 @@ func (f *Filter) SetRules(rules Rules) error {
 		getLossPercent(rules, Clients, f.local.Name))
 	f.addDropRules(f.output, matchExternalInterface(expr.MetaKeyOIF), sourcePortOffset, f.local.ClientPorts,
 		getLossPercent(rules, f.local.Name, Clients))
-	if err := f.conn.Flush(); err != nil {
-		return fmt.Errorf("update nftables table %s: %w", f.table.Name, err)
-	}
-	return nil
+	return f.commitChanges()
 }
 
 func getLossPercent(rules Rules, from, to string) int {
@@ -145,10 +102,6 @@ func (f *Filter) addDropRules(chain *nftables.Chain, match []expr.Any, portOffse
 	if lossPercent == 0 {
 		return
 	}
-	isTCP := []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
-	}
 	var action []expr.Any
 	if lossPercent < 100 {
 		// The comparison is by bytes, which is correct in either byte order for numbers below 256.
@@ -160,7 +113,8 @@ func (f *Filter) addDropRules(chain *nftables.Chain, match []expr.Any, portOffse
 	action = append(action, &expr.Verdict{Kind: expr.VerdictDrop})
 	for _, port := range ports {
 		hasPort := matchPayload(expr.PayloadBaseTransportHeader, portOffset, binary.BigEndian.AppendUint16(nil, uint16(port)))
-		f.conn.AddRule(&nftables.Rule{Table: f.table, Chain: chain, Exprs: slices.Concat(match, isTCP, hasPort, action)})
+		expressions := slices.Concat(match, matchTCP(), hasPort, action)
+		f.conn.AddRule(&nftables.Rule{Table: f.table, Chain: chain, Exprs: expressions})
 	}
 }
 
@@ -184,11 +138,13 @@ func matchAnyFlag(tcpFlags byte) []expr.Any {
 }
 
 func matchExternalInterface(key expr.MetaKey) []expr.Any {
-	return []expr.Any{
-		&expr.Meta{Key: key, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, loopbackInterfaceIndex)},
-	}
+	return matchMeta(key, expr.CmpOpNeq, binary.NativeEndian.AppendUint32(nil, loopbackInterfaceIndex))
 }
 
-// Close deletes the table.
-func (f *Filter) Close() error { return f.conn.CloseLasting() }
+func matchTCP() []expr.Any {
+	return matchMeta(expr.MetaKeyL4PROTO, expr.CmpOpEq, []byte{unix.IPPROTO_TCP})
+}
+
+func matchMeta(key expr.MetaKey, operator expr.CmpOp, value []byte) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: operator, Register: 1, Data: value}}
+}

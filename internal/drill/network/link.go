@@ -89,12 +89,13 @@ func (l *link) writeData(ctx context.Context, destination io.Writer, data []byte
 	return true
 }
 
+func (c Condition) drawPropagationDelay() time.Duration {
+	return c.MinDelay + rand.N(max(c.MaxDelay-c.MinDelay, 1))
+}
+
 // drawDelay returns the latency of one chunk, retransmissions of lost packets included.
 func (c Condition) drawDelay() time.Duration {
-	delay := c.MinDelay
-	if c.MaxDelay > c.MinDelay {
-		delay += rand.N(c.MaxDelay - c.MinDelay)
-	}
+	delay := c.drawPropagationDelay()
 	for lossCount := 0; lossCount < maxRetransmissionCount && rand.IntN(100) < c.LossPercent; lossCount++ {
 		delay += minRetransmissionTimeout << lossCount
 	}

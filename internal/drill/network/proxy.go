@@ -101,6 +101,9 @@ func (p *Proxy) forwardConnection(ctx context.Context, source socket, backendAdd
 	if timer.Stop(); err != nil {
 		return
 	}
+	if removeZone(name) != name {
+		preamble.Reset() // The announcement of a zone is meant for the proxy.
+	}
 	inbound, outbound := p.getLink(name, p.replica), p.getLink(p.replica, name)
 	if !waitForHandshake(ctx, inbound, source) {
 		return

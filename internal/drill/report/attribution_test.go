@@ -23,10 +23,14 @@ func TestElectionCauseAndOutage(t *testing.T) {
 		cause    string
 		outageMs float64
 	}{
-		"repaired link, then a kill":   {[]history.Fault{newFault(history.FaultLink, 1000, 2999, "a"), kill}, "kill", 200},
-		"kill during a link fault":     {[]history.Fault{longLink, kill}, "kill", 200},
-		"short pause, then a kill":     {[]history.Fault{newFault(history.FaultPause, 2990, 2999, "a"), kill}, "kill", 200},
-		"link fault alone":             {[]history.Fault{longLink}, "link", 205},
+		"repaired link, then a kill": {[]history.Fault{newFault(history.FaultLink, 1000, 2999, "a"), kill}, "kill", 200},
+		"kill during a link fault":   {[]history.Fault{longLink, kill}, "kill", 200},
+		"short pause, then a kill":   {[]history.Fault{newFault(history.FaultPause, 2990, 2999, "a"), kill}, "kill", 200},
+		"link fault alone":           {[]history.Fault{longLink}, "link", 205},
+		"kill of a slow primary":     {[]history.Fault{newFault(history.FaultSlow, 1000, 5000, "a"), kill}, "kill", 200},
+		"limited link alone": {
+			[]history.Fault{newFault(history.FaultLinkLimit, 1000, 5000, "a")}, "link_limit", 205,
+		},
 		"fault repaired long before":   {[]history.Fault{newFault(history.FaultPause, 1000, 1010, "a")}, "", 205},
 		"fault after the election":     {[]history.Fault{newFault(history.FaultKill, 3220, 4000, "a")}, "", 205},
 		"heartbeat delivered at heal":  {[]history.Fault{newFault(history.FaultPartition, 1000, 2990, "a")}, "partition", 2200},

@@ -80,7 +80,7 @@ func (e *election) setCause(run *history.Run, result *checker.Result, faults []*
 func deposesPrimary(run *history.Run, fault *history.Fault, primary string) bool {
 	isTarget := slices.Contains(fault.Replicas, primary)
 	if !fault.IsPartition() {
-		return isTarget && fault.Kind != history.FaultLink
+		return isTarget && !fault.Kind.IsDegradation()
 	}
 	connectedCount := len(run.SelectVoters(fault.Replicas))
 	if !isTarget {

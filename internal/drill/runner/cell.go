@@ -39,17 +39,18 @@ type cell struct {
 
 	// replicas holds the voters, and then the gateway-only members. It and machines do not change after createMembers.
 	replicas []*replica
+	// machines are those that take part in network faults.
 	machines []*machine
 	// isFormed is set once the cell was first healthy. Earlier elections are not recorded.
 	isFormed atomic.Bool
 	// isCPULimited slows the status requests down, which would otherwise be most of an idle replica's work.
 	isCPULimited atomic.Bool
 
-	linkRules        network.Rules
-	linkFaultIndexes []int
-	nextTargetIndex  int
-	lastTarget       *replica
-	profileCount     int
+	linkRules       network.Rules
+	conditions      []activeCondition
+	nextTargetIndex int
+	lastTarget      *replica
+	profileCount    int
 }
 
 type replicaState string
@@ -115,8 +116,13 @@ func (c *cell) selectReplicas(isSelected func(*replica) bool) []*replica {
 }
 
 // startReplicas forms the cell with its first gatewayCount gateway-only members, and returns when all are ready.
-func (c *cell) startReplicas(ctx context.Context, machines []*machine, gatewayCount int) error {
+func (c *cell) startReplicas(
+	ctx context.Context, machines []*machine, workerZones map[*machine]string, gatewayCount int,
+) error {
 	if err := c.createMembers(ctx, machines); err != nil {
+		return err
+	}
+	if err := c.sendEndpoints(ctx, machines, workerZones); err != nil {
 		return err
 	}
 	if err := startFirstProcesses(ctx, c.replicas[:c.plan.replicaCount]); err != nil {
@@ -149,7 +155,7 @@ func (c *cell) repairAll(ctx context.Context) error {
 	if len(c.replicas) == 0 {
 		return nil
 	}
-	if err := c.healLinks(ctx); err != nil {
+	if err := c.healConditions(ctx); err != nil {
 		return err
 	}
 	all := []script.Target{script.TargetAll}

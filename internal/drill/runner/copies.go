@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/cli/supervisor"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/launcher"
+	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/server/localcell"
@@ -29,6 +30,8 @@ type copyPool struct {
 	config      *Config
 	recorder    *recorder
 	abortScript context.CancelCauseFunc
+	// namespace, unless it is nil, is where the copies can reach the cell.
+	namespace *network.Host
 	// environment and credentialsDirectory are set before the first copy starts.
 	environment          []string
 	credentialsDirectory string
@@ -92,7 +95,12 @@ func (p *copyPool) startProcessLocked(c *commandCopy) error {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o755); err != nil {
 		return err
 	}
-	process, err := launcher.Start(p.config.Command, append(slices.Clip(p.environment), "LOCKCELL_WORKER_INDEX="+strconv.Itoa(c.index)), logPath)
+	var process *launcher.Process
+	err := p.namespace.Run(func() (err error) {
+		environment := append(slices.Clip(p.environment), "LOCKCELL_WORKER_INDEX="+strconv.Itoa(c.index))
+		process, err = launcher.Start(p.config.Command, environment, logPath)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("start copy %d of the command: %w", c.index, err)
 	}

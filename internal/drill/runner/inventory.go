@@ -203,10 +203,17 @@ func (i *Inventory) checkPlan(p *plan) error {
 		return fmt.Errorf("%s: a replica machine has a loopback address, which the other machines cannot reach", i.Name)
 	case p.open.Network != script.NetworkNftables:
 		return nil
+	case loopbackReplicaCount > 0:
+		return fmt.Errorf("%s: network nftables needs machines with addresses other than loopback, or no inventory",
+			i.Name)
 	case replicaMachineCount < p.replicaCount || i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && m.HasWorkers }) > 0:
 		return fmt.Errorf("%s: network nftables needs %d replica machines that run no workers", i.Name, p.replicaCount)
 	case gatewayMachineCount < p.gatewayCount || replicaMachineCount+gatewayMachineCount+workerMachineCount > len(i.Machines):
 		return fmt.Errorf("%s: network nftables needs %d gateway machines that have no other role", i.Name, p.gatewayCount)
+	case p.distinguishesZones && p.peakClientCount > 0 && len(i.Zones) == 0 &&
+		workerMachineCount < p.countWorkerMachines():
+		return fmt.Errorf("%s: network nftables needs %d worker machines for the zones of this script",
+			i.Name, p.countWorkerMachines())
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/control"
+	"github.com/rookline/lockcell/internal/drill/network"
 )
 
 const (
@@ -34,9 +35,11 @@ const (
 // machine is the connection to one agent.
 type machine struct {
 	InventoryMachine
-	// isLocal is true for the agent in the runner's process, which shares its clock and output directory.
+	// isLocal is true for an agent that the runner has started, which shares its clock and output directory.
 	isLocal bool
-	client  *rpc.Client
+	// namespace is nil unless the agent is in a network namespace of the runner.
+	namespace *network.Host
+	client    *rpc.Client
 	agent.OpenReply
 	clock  clockEstimator
 	phases phaseLog
@@ -56,8 +59,12 @@ func callAgent[Request, Reply any](ctx context.Context, m *machine, method contr
 // connectMachines opens the run on every agent. It calls abort whenever an agent is lost later.
 func (r *Runner) connectMachines(ctx context.Context, abort context.CancelCauseFunc) error {
 	if r.config.Inventory == nil {
-		r.machines = []*machine{startLocalAgent(&r.config)}
-		return r.machines[0].openRun(ctx, r.plan.open, abort)
+		if !r.plan.usesNamespaces(&r.config) {
+			r.machines = []*machine{startLocalAgent(r.config.buildLocalAgentConfig())}
+		} else if err := r.startNamespaceAgents(); err != nil {
+			return err
+		}
+		return runOnAll(r.machines, func(m *machine) error { return m.openRun(ctx, r.plan, abort) })
 	}
 	delays := map[*machine]time.Duration{}
 	for index, listed := range r.config.Inventory.Machines {
@@ -69,7 +76,7 @@ func (r *Runner) connectMachines(ctx context.Context, abort context.CancelCauseF
 		if err := m.dialAgent(ctx, r.config.AgentTLS, delays[m]); err != nil {
 			return fmt.Errorf("connect to agent %s: %w", m.Address, err)
 		}
-		return m.openRun(ctx, r.plan.open, abort)
+		return m.openRun(ctx, r.plan, abort)
 	})
 	for _, m := range r.machines {
 		if err == nil && m.Version != version.String() {
@@ -80,17 +87,17 @@ func (r *Runner) connectMachines(ctx context.Context, abort context.CancelCauseF
 	return err
 }
 
-func startLocalAgent(config *Config) *machine {
-	agentConfig := config.LocalAgent
-	agentConfig.ResultDirectory = config.OutputDirectory
-	agentConfig.DataDirectory = filepath.Join(config.OutputDirectory, localDataDirectory)
+func (c *Config) buildLocalAgentConfig() agent.Config {
+	agentConfig := c.LocalAgent
+	agentConfig.ResultDirectory = c.OutputDirectory
+	agentConfig.DataDirectory = filepath.Join(c.OutputDirectory, localDataDirectory)
+	return agentConfig
+}
+
+func startLocalAgent(agentConfig agent.Config) *machine {
 	runnerEnd, agentEnd := net.Pipe()
 	done := make(chan error, 1)
-	go func() {
-		err := agent.NewServer(agentConfig).ServeConnection(context.Background(), agentEnd, 0)
-		_ = syscall.Rmdir(agentConfig.DataDirectory) // The agent has removed its data. Anything else is the user's.
-		done <- err
-	}()
+	go func() { done <- agent.NewServer(agentConfig).ServeConnection(context.Background(), agentEnd, 0) }()
 	return &machine{
 		InventoryMachine: InventoryMachine{Host: agent.LoopbackHost, HasReplicas: true, HasWorkers: true, HasGateways: true},
 		isLocal:          true, client: rpc.NewClient(runnerEnd), waitForCleanup: func() error { return <-done },
@@ -114,7 +121,7 @@ func (m *machine) dialAgent(ctx context.Context, tlsConfig *tls.Config, delay ti
 	}
 }
 
-func (m *machine) openRun(ctx context.Context, request agent.OpenRequest, abort context.CancelCauseFunc) (err error) {
+func (m *machine) openRun(ctx context.Context, p *plan, abort context.CancelCauseFunc) (err error) {
 	if err := m.sampleClock(ctx, clockBurstSampleCount); err != nil {
 		return err
 	}
@@ -129,8 +136,7 @@ func (m *machine) openRun(ctx context.Context, request agent.OpenRequest, abort 
 			_ = m.client.Close() // fails the calls in progress
 		}
 	}()
-	request.Host = m.Host
-	m.OpenReply, err = callAgent(ctx, m, agent.OpenRun, request)
+	m.OpenReply, err = callAgent(ctx, m, agent.OpenRun, p.buildOpenRequest(m.InventoryMachine))
 	return err
 }
 
@@ -149,6 +155,18 @@ func (m *machine) sampleClock(ctx context.Context, sampleCount int) error {
 		m.clock.addSample(sent, remote, clock.Now())
 	}
 	return nil
+}
+
+// closeMachines returns once the local agents have removed their processes and files.
+func (r *Runner) closeMachines() error {
+	err := runOnAll(r.machines, (*machine).close)
+	if r.config.Inventory == nil {
+		_ = syscall.Rmdir(r.config.buildLocalAgentConfig().DataDirectory) // Anything that remains is the user's.
+	}
+	if r.router != nil {
+		err = errors.Join(err, r.router.Close())
+	}
+	return err
 }
 
 // close ends the run on the agent, which then removes its processes and files.

@@ -35,30 +35,52 @@ func (c *cell) injectLinkFault(ctx context.Context, kind history.FaultKind, link
 	}[kind], joinNames(targets))
 	// The links within a group stay intact. The target all puts each replica in its own group.
 	groups := [][]string{listNames(targets)}
-	if links.Targets[0] == script.TargetAll {
+	fault := history.Fault{Kind: kind, Start: clock.Now(), IncludesClients: links.IncludesClients}
+	var rules network.Rules
+	switch links.Targets[0] {
+	case script.TargetAll:
 		started := c.selectReplicas(func(r *replica) bool { return !r.hasState(stateUnstarted) })
 		groups = slices.Collect(slices.Chunk(listNames(started), 1))
+		for _, group := range groups {
+			rules = append(rules, c.buildRules(group, links, condition)...)
+		}
+	case script.TargetZone:
+		fault.Zone, fault.IncludesClients = c.lastTarget.zone, true
+		groups[0] = listNames(c.selectReplicas(func(r *replica) bool { return r.zone == fault.Zone }))
+		rules = c.buildZoneRules(fault.Zone, links, condition)
+	default:
+		rules = c.buildRules(groups[0], links, condition)
 	}
-	for _, group := range groups {
-		c.linkRules = append(c.linkRules, c.buildRules(group, links, condition)...)
-	}
-	start := clock.Now()
-	if err := c.sendNetworkRules(ctx); err != nil {
+	if err := c.addNetworkRules(ctx, rules...); err != nil {
 		return err
 	}
-	for _, group := range groups {
-		fault := history.Fault{Kind: kind, Replicas: group, Start: start, IncludesClients: links.IncludesClients}
-		c.linkFaultIndexes = append(c.linkFaultIndexes, c.recorder.recordFault(fault))
+	for _, fault.Replicas = range groups {
+		c.addCondition(activeCondition{}, fault)
 	}
 	return nil
 }
 
+// buildZoneRules applies condition to the selected traffic between zone and the other zones.
+func (c *cell) buildZoneRules(zone string, links script.Links, condition network.Condition) network.Rules {
+	var others []string
+	for _, other := range c.plan.zones {
+		if other != zone {
+			others = append(others, c.listZoneEndpoints(other)...)
+		}
+	}
+	return buildRulesBetween(c.listZoneEndpoints(zone), others, links, condition)
+}
+
 // buildRules applies condition to the selected traffic between group and everything else.
-func (c *cell) buildRules(group []string, links script.Links, condition network.Condition) (rules network.Rules) {
+func (c *cell) buildRules(group []string, links script.Links, condition network.Condition) network.Rules {
 	others := listNames(c.selectReplicas(func(r *replica) bool { return !slices.Contains(group, r.Name) }))
 	if links.IncludesClients {
 		others = append(others, network.Clients)
 	}
+	return buildRulesBetween(group, others, links, condition)
+}
+
+func buildRulesBetween(group, others []string, links script.Links, condition network.Condition) (rules network.Rules) {
 	if links.Inbound {
 		rules = append(rules, network.Rule{From: others, To: group, Condition: condition})
 	}
@@ -68,15 +90,9 @@ func (c *cell) buildRules(group []string, links script.Links, condition network.
 	return rules
 }
 
-func (c *cell) healLinks(ctx context.Context) error {
-	if len(c.linkRules) == 0 {
-		return nil
-	}
-	c.recorder.printEvent("heal the network")
-	for _, index := range c.linkFaultIndexes {
-		c.recorder.recordRepair(index)
-	}
-	c.linkRules, c.linkFaultIndexes = nil, nil
+// addNetworkRules applies rules until the next heal.
+func (c *cell) addNetworkRules(ctx context.Context, rules ...network.Rule) error {
+	c.linkRules = append(c.linkRules, rules...)
 	return c.sendNetworkRules(ctx)
 }
 

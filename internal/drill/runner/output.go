@@ -44,7 +44,8 @@ func prepareOutputDirectory(directory string) (lock io.Closer, err error) {
 }
 
 // generatedPathPattern matches what a run creates in the subdirectories of its output directory.
-var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/([rg]\d+(-proxy)?|worker-\d+|command-\d+)\.log|` +
+var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|` +
+	`logs/([rg]\d+(-proxy)?|(worker|command|agent)-\d+)\.log|` +
 	`profiles/\d+-[rg]\d+\.(` + strings.Join(script.ProfileKinds, "|") + `))$`)
 
 func removeEarlierResults(directory string) error {

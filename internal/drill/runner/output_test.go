@@ -43,9 +43,8 @@ func TestLaterRunRemovesTheFilesOfAKilledRun(t *testing.T) {
 
 func TestLocalAgentKeepsFilesThatItDidNotCreate(t *testing.T) {
 	config := &Config{OutputDirectory: t.TempDir()}
-	local := startLocalAgent(config)
+	r := &Runner{config: *config, machines: []*machine{startLocalAgent(config.buildLocalAgentConfig())}}
 	path := createFile(t, config.OutputDirectory, localDataDirectory, "bookings.csv")
-	require.NoError(t, local.client.Close())
-	require.NoError(t, local.waitForCleanup())
+	require.NoError(t, r.closeMachines())
 	require.FileExists(t, path)
 }

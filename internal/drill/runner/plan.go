@@ -23,7 +23,7 @@ const defaultPrefix = "/drill"
 
 // plan holds what the whole script needs, determined before anything starts.
 type plan struct {
-	// open is the request for every agent, except for its Host.
+	// open is the request for every agent, except for what buildOpenRequest changes.
 	open agent.OpenRequest
 	// taskPrefix is the directory of the emulated workers. open.Prefix, to which workers get access, contains it.
 	taskPrefix           string
@@ -33,6 +33,10 @@ type plan struct {
 	replicaCount, gatewayCount int
 	// workerZones are the first of zones.
 	zones, workerZones zoneList
+	// shapesMembers and shapesWorkers say whose packets network nftables must delay or limit.
+	shapesMembers, shapesWorkers bool
+	// distinguishesZones is true if a network fault depends on the zone of a worker.
+	distinguishesZones bool
 	// peakClientCount is the largest number of clients at one time; 0 if the script has no load.
 	peakClientCount int
 	needsSavedDisks bool
@@ -56,11 +60,13 @@ func newPlan(config *Config) (*plan, error) {
 		return nil, err
 	}
 	for step := range config.Script.AllSteps() {
-		if err := errors.Join(p.addCommand(config, step.Command), checkExternalCommand(config.ExternalCell, step.Command)); err != nil {
+		p.addCommand(step.Command)
+		err := cmp.Or(checkExternalCommand(config.ExternalCell, step.Command), p.checkZones(step.Command))
+		if err != nil {
 			return nil, config.Script.WrapError(step.Line, err)
 		}
 	}
-	if err := p.checkUserCommand(config); err != nil {
+	if err := cmp.Or(p.selectNetwork(config), p.checkUserCommand(config)); err != nil {
 		return nil, err
 	}
 	p.countClients(config.Script.Steps, 0)
@@ -79,7 +85,7 @@ func newPlan(config *Config) (*plan, error) {
 	return p, p.configureCell(config)
 }
 
-func (p *plan) addCommand(config *Config, command any) error {
+func (p *plan) addCommand(command any) {
 	switch command := command.(type) {
 	case script.StartNodes:
 		p.replicaCount = command.Count
@@ -94,35 +100,11 @@ func (p *plan) addCommand(config *Config, command any) error {
 		p.open.NeedsProfiling = true
 	case script.ReviveNode:
 		p.needsSavedDisks = p.needsSavedDisks || command.Disk == script.DiskOld || command.Disk == script.DiskRollback
-	case script.StopNode:
-		if command.Mode == script.StopSilent {
-			return p.addNetworkFault(config, true)
-		}
-	case script.Partition:
-		return p.addNetworkFault(config, command.IncludesClients)
-	case script.DegradeLink:
-		err := p.addNetworkFault(config, command.IncludesClients)
-		if p.open.Network == script.NetworkNftables && (command.Delay.Max > 0 || command.BytesPerSecond > 0) {
-			return errors.New("network nftables cannot delay packets or limit bandwidth: use --set network=proxy")
-		}
-		return err
+	case script.LimitCPU:
+		p.open.NeedsCPULimits = p.open.NeedsCPULimits || command.Percent > 0
+	case script.LimitDisk:
+		p.open.NeedsDiskLimits = true
 	}
-	return nil
-}
-
-func (p *plan) addNetworkFault(config *Config, includesClients bool) error {
-	p.open.HasClientFaults = p.open.HasClientFaults || includesClients
-	p.open.Network = config.Script.Settings.Network
-	if config.Inventory != nil {
-		p.open.Network = cmp.Or(p.open.Network, config.Inventory.Network)
-	} else if p.open.Network == script.NetworkNftables {
-		return errors.New("network nftables needs --inventory with a separate machine for each replica")
-	}
-	p.open.Network = cmp.Or(p.open.Network, script.NetworkProxy)
-	if _, supportsProxy := config.System.(system.PeerIdentifier); !supportsProxy && p.open.Network == script.NetworkProxy {
-		return fmt.Errorf("network faults of %s need an inventory with \"network nftables\"", config.System.Name())
-	}
-	return nil
 }
 
 // checkUserCommand requires config.Command to be executable if, and only if, the script runs it.
@@ -222,7 +204,7 @@ func (p *plan) configureCell(config *Config) error {
 	}
 	usesTLS := config.Script.Settings.UsesTLS
 	if _, isSet := config.Script.Variables["tls"]; !isSet && config.System.Name() == system.Lockcell {
-		usesTLS = localuser.CheckSupport() != nil ||
+		usesTLS = localuser.CheckSupport() != nil || p.usesNamespaces(config) ||
 			config.Inventory != nil && slices.ContainsFunc(config.Inventory.Machines, func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
 	}
 	if err := config.System.ValidateOptions(p.open.ServeOptions, usesTLS); err != nil {

@@ -55,6 +55,9 @@ func TestPlanInterceptsOnlyTrafficThatHasFaults(t *testing.T) {
 		{step: "partition any", network: "proxy"},
 		{step: "stopnode any mode=silent", network: "proxy", hasClientFaults: true},
 		{step: "partition any", inventory: "network nftables; replica a b c", network: "nftables", usesTLS: true},
+		{step: "slownode any 1; limitdisk any syncs=1"},
+		{step: "limitlink any packets=1", network: "nftables", usesTLS: true},
+		{step: "set zones 2; delayzones z1 z2 1", network: "proxy", hasClientFaults: true},
 		{step: "set tls false", inventory: "network nftables; replica a b c"},
 	} {
 		p, err := planDrill("startnodes 3; "+test.step, test.inventory)
@@ -82,8 +85,11 @@ func TestPlanRejectsInvalidInput(t *testing.T) {
 		{"expect latency_ms.p98 < 1", "", "test.drill:2: "},
 		{"set serve.data-dir 1", "", "unknown option serve.data-dir"},
 		{"set serve.master-lease 50", "", "expected a duration"},
-		{"set network nftables; partition any", "", "test.drill:3: network nftables needs --inventory"},
-		{"degradelink any delay=1", "network nftables; replica a b c", "test.drill:2: network nftables cannot delay"},
+		{"set network proxy; limitlink any bytes=1", "", "test.drill:3: network proxy cannot limit the link"},
+		{"limitlink any bytes=1", "replica localhost:{1..3}", "needs machines with addresses other than loopback"},
+		{"stopnode zone", "", "test.drill:2: this step needs zones"},
+		{"set zones 2; delayzones z1 z3 1", "", `test.drill:3: zone "z3" does not exist: expected one of z1, z2`},
+		{"set zones 2; partition zone; do read 1", "network nftables; replica a b c; worker d", "2 worker machines"},
 		{"partition any", "network nftables; replica a b", "needs 3 replica machines"},
 		{"partition any", "network nftables; replica a b c; worker c", "that run no workers"},
 		{"startgateways 1", "replica a", "no machine has the role gateway"},

@@ -11,14 +11,10 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 )
 
-func (c *cell) stopReplicas(ctx context.Context, command script.StopNode) error {
-	targets, err := c.resolveTargets(ctx, command.Targets...)
-	if err != nil {
-		return err
-	}
-	c.recorder.printEvent("stop %s (mode=%s)", joinNames(targets), command.Mode)
+func (c *cell) stopReplicas(ctx context.Context, targets []*replica, mode script.StopMode) error {
+	c.recorder.printEvent("stop %s (mode=%s)", joinNames(targets), mode)
 	start, action := clock.Now(), agent.ActionKill
-	switch command.Mode {
+	switch mode {
 	case script.StopTerm:
 		action = agent.ActionTerminate
 	case script.StopSilent:
@@ -28,7 +24,7 @@ func (c *cell) stopReplicas(ctx context.Context, command script.StopNode) error 
 		}
 	}
 	return runConcurrently(ctx, targets, func(ctx context.Context, r *replica) error {
-		return c.injectFault(ctx, r, history.Fault{Kind: history.FaultKind(command.Mode), Start: start}, action, stateStopped)
+		return c.injectFault(ctx, r, history.Fault{Kind: history.FaultKind(mode), Start: start}, action, stateStopped)
 	})
 }
 
@@ -95,11 +91,7 @@ func (c *cell) restartProcess(ctx context.Context, r *replica, disk script.Disk)
 }
 
 // pauseReplicas resumes the targets in the background after duration, unless that is 0.
-func (c *cell) pauseReplicas(ctx context.Context, selectors []script.Target, duration time.Duration) error {
-	targets, err := c.resolveTargets(ctx, selectors...)
-	if err != nil {
-		return err
-	}
+func (c *cell) pauseReplicas(ctx context.Context, targets []*replica, duration time.Duration) error {
 	c.recorder.printEvent("pause %s", joinNames(targets))
 	fault := history.Fault{Kind: history.FaultPause, Start: clock.Now()}
 	return runOnAll(targets, func(r *replica) error {

@@ -1,7 +1,7 @@
 // Package runner executes a drill script and records what happens.
 //
 // The runner reaches every process but the user's command through an agent. A run on one machine uses an
-// agent inside the runner's process, so both cases share one code path.
+// agent inside the runner's process, or one in each of several network namespaces, so all cases share one code path.
 package runner
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
@@ -58,8 +59,10 @@ type Runner struct {
 	plan     *plan
 	recorder *recorder
 	// random is used only by the goroutine that executes the steps, so a seed repeats its choices.
-	random      *rand.Rand
-	machines    []*machine
+	random   *rand.Rand
+	machines []*machine
+	// router is nil unless the machines are network namespaces.
+	router      *network.Router
 	cell        *cell
 	workers     *workerPool
 	copies      *copyPool
@@ -97,11 +100,12 @@ func (r *Runner) Run(ctx context.Context) error {
 		r.recorder.recordError(err)
 	} else {
 		r.copies = &copyPool{config: &r.config, recorder: r.recorder, abortScript: abort}
+		r.copies.namespace = r.machines[0].namespace
 		r.recorder.recordError(r.executeScript(scriptCtx))
 		r.recorder.recordError(r.copies.close())
 		r.recorder.recordError(r.collectResults(ctx))
 	}
-	r.recorder.recordError(runOnAll(r.machines, (*machine).close))
+	r.recorder.recordError(r.closeMachines())
 	return r.recorder.saveRun()
 }
 

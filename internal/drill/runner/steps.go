@@ -40,7 +40,8 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		r.recorder.printEvent("timer %s: %.1f ms", timer.Name, history.ConvertToMs(timer.End-timer.Start))
 		return nil
 	case script.StartNodes:
-		err := r.cell.startReplicas(ctx, r.machines, r.config.Script.Settings.GatewayCount)
+		workerZones := r.workers.listMachineZones()
+		err := r.cell.startReplicas(ctx, r.machines, workerZones, r.config.Script.Settings.GatewayCount)
 		r.workers.environment.Replicas = r.cell.listEndpoints(r.config.Script.Settings.Endpoints)
 		return err
 	case script.StartGateways:
@@ -68,19 +69,30 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 func (r *Runner) executeCellCommand(ctx context.Context, command any) error {
 	switch command := command.(type) {
 	case script.StopNode:
-		return r.cell.stopReplicas(ctx, command)
+		return r.injectWithZoneWorkers(ctx, command.Targets, workload.Fault{Kind: workload.FaultCrash},
+			func(targets []*replica) error { return r.cell.stopReplicas(ctx, targets, command.Mode) })
 	case script.ReviveNode:
 		return r.cell.reviveReplicas(ctx, command)
 	case script.PauseNode:
-		return r.cell.pauseReplicas(ctx, command.Targets, command.Duration.Draw(r.random))
+		pause := workload.Fault{Kind: workload.FaultPause, Duration: command.Duration.Draw(r.random)}
+		return r.injectWithZoneWorkers(ctx, command.Targets, pause,
+			func(targets []*replica) error { return r.cell.pauseReplicas(ctx, targets, pause.Duration) })
 	case script.ResumeNode:
 		return r.cell.resumeReplicas(ctx, command.Targets)
 	case script.Partition:
 		return r.cell.partitionReplicas(ctx, command)
 	case script.DegradeLink:
 		return r.cell.degradeLinks(ctx, command)
+	case script.DelayZones:
+		return r.cell.delayZones(ctx, command)
+	case script.LimitLink:
+		return r.cell.limitLinks(ctx, command)
+	case script.LimitDisk:
+		return r.cell.limitDisks(ctx, command)
+	case script.SlowNode:
+		return r.cell.slowMembers(ctx, command)
 	case script.Heal:
-		return r.cell.healLinks(ctx)
+		return r.cell.healConditions(ctx)
 	case script.RemoveNode:
 		return r.cell.removeMember(ctx, command.Target)
 	case script.AddNode:

@@ -13,6 +13,9 @@ import (
 // resolveTargets returns distinct replicas, in the order of targets. It resolves the targets that
 // denote one particular replica first, so that a random choice does not take that replica.
 func (c *cell) resolveTargets(ctx context.Context, targets ...script.Target) ([]*replica, error) {
+	if targets[0] == script.TargetZone {
+		return c.resolveZone(ctx)
+	}
 	if targets[0] == script.TargetAll || targets[0] == script.TargetGateways {
 		return c.selectReplicas(func(r *replica) bool {
 			return r.hasState(stateRunning, statePaused) && (r.IsGatewayOnly || targets[0] == script.TargetAll)

@@ -139,7 +139,7 @@ func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Gr
 	}
 	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
-		request := agent.StartWorkerRequest{Index: p.index, Credentials: credentials}
+		request := agent.StartWorkerRequest{Index: p.index, Zone: p.zone, Credentials: credentials}
 		if p.index >= w.sliceCount {
 			request.Credentials = bystanderCredentials
 		}

@@ -175,14 +175,16 @@ func (a argument) parseDurationRange() DurationRange {
 func (a argument) parseTarget() Target {
 	target := Target(a.toLowerCase())
 	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast, TargetGateway}
-	if !slices.Contains(roles, target) && !target.isName() {
+	if target.isGroup() {
+		a.rejectValue("one member: all, gateways and zone are valid only as the whole list of a step's targets")
+	} else if !slices.Contains(roles, target) && !target.isName() {
 		a.rejectValue("primary, backup, any, next, last, gateway or a name such as r1 or g1")
 	}
 	return target
 }
 
 func (a argument) parseTargets() []Target {
-	if target := Target(a.toLowerCase()); target == TargetAll || target == TargetGateways {
+	if target := Target(a.toLowerCase()); target.isGroup() {
 		return []Target{target}
 	}
 	var targets []Target
@@ -195,6 +197,9 @@ func (a argument) parseTargets() []Target {
 	}
 	return targets
 }
+
+// isGroup reports whether t selects several members, and so cannot be part of a list.
+func (t Target) isGroup() bool { return t == TargetAll || t == TargetGateways || t == TargetZone }
 
 func (t Target) isName() bool { return memberNamePattern.MatchString(string(t)) }
 

@@ -19,6 +19,8 @@ type cellCounts struct {
 	memberCount, gatewayCount                  int
 	stoppedCount, removedCount                 int
 	hasBackgroundTask, hasShardGroup, hasFleet bool
+	// hasStoppedZone means that stoppedCount is a lower bound, because it counts a zone as one member.
+	hasStoppedZone bool
 }
 
 // faultTargets holds the targets of all earlier steps that inject one kind of fault. TargetAny stands
@@ -138,13 +140,10 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 	case StopNode:
 		err = v.validateTargets(command.Targets...)
 		v.stopped.add(command.Targets...)
+		v.hasStoppedZone = v.hasStoppedZone || command.Targets[0] == TargetZone
 		v.stoppedCount = min(v.stoppedCount+v.countTargets(command.Targets), v.memberCount-v.removedCount)
 	case ReviveNode:
-		// Like heal, "revivenode all" may have nothing to repair. A disk fault must have a target.
-		if command.Disk != DiskKeep && v.stoppedCount == 0 {
-			return errors.New("no replica is stopped")
-		}
-		v.stoppedCount, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.stoppedCount)
+		return v.validateRevival(command)
 	case PauseNode:
 		v.paused.add(command.Targets...)
 		return v.validateTargets(command.Targets...)
@@ -157,15 +156,26 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		v.removedCount++
 	case AddNode:
 		v.removedCount, err = v.validateRepair(command.Targets, "removed", v.removed, v.removedCount)
-	case Partition:
-		return v.validateTargets(command.Targets...)
-	case DegradeLink:
-		return v.validateTargets(command.Targets...)
-	case ProfileNode:
-		return v.validateTargets(command.Targets...)
+	case Partition, DegradeLink, ProfileNode, LimitLink, LimitDisk, SlowNode, DelayZones:
+		return v.validateTargets(ListTargets(command)...)
 	case TransferPrimary:
 		return v.validateTargets(TargetPrimary, TargetBackup)
 	}
+	return err
+}
+
+func (v *orderValidator) validateRevival(command ReviveNode) (err error) {
+	if v.hasStoppedZone && !slices.Contains(command.Targets, TargetAll) {
+		v.stoppedCount = max(v.stoppedCount-max(len(command.Targets), 1), 0)
+		_, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.memberCount)
+		return err
+	}
+	// Like heal, "revivenode all" may have nothing to repair. A disk fault must have a target.
+	if command.Disk != DiskKeep && v.stoppedCount == 0 && !v.hasStoppedZone {
+		return errors.New("no replica is stopped")
+	}
+	v.hasStoppedZone = false
+	v.stoppedCount, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.stoppedCount)
 	return err
 }
 

@@ -77,6 +77,8 @@ const (
 	// TargetGateway selects a random gateway-only member, and TargetGateways all of them.
 	TargetGateway  Target = "gateway"
 	TargetGateways Target = "gateways"
+	// TargetZone selects the members of the primary's zone. Most faults also apply to its workers.
+	TargetZone Target = "zone"
 	// TargetNext selects r1, r2 and so on in turn.
 	TargetNext Target = "next"
 	// TargetLast selects the replica that was selected most recently, whatever its state.
@@ -173,7 +175,7 @@ type (
 		LossPercent    int
 		BytesPerSecond int
 	}
-	// Heal ends every Partition and DegradeLink.
+	// Heal ends every Partition, DegradeLink, DelayZones, LimitLink, LimitDisk and SlowNode.
 	Heal struct{}
 )
 

@@ -53,9 +53,7 @@ var syntaxByKeyword = map[string]stepSyntax{
 			Disk:    Disk(a.takeOption("disk", "keep").parseChoice("keep", "empty", "old", "rollback", "corrupt")),
 		}
 	}},
-	"pausenode": {"TARGET[,TARGET...] [MS]", func(a *arguments) any {
-		return PauseNode{Targets: a.takePositional("TARGET").parseTargets(), Duration: takeFaultDuration(a)}
-	}},
+	"pausenode":       {"TARGET[,TARGET...] [MS]", parsePauseNode},
 	"resumenode":      {repairUsage, func(a *arguments) any { return ResumeNode{Targets: takeRepairTargets(a)} }},
 	"removenode":      {"TARGET", func(a *arguments) any { return RemoveNode{Target: a.takePositional("TARGET").parseTarget()} }},
 	"addnode":         {repairUsage, func(a *arguments) any { return AddNode{Targets: takeRepairTargets(a)} }},
@@ -83,6 +81,10 @@ var syntaxByKeyword = map[string]stepSyntax{
 
 	"partition":   {"TARGET[,TARGET...] " + linksUsage, func(a *arguments) any { return Partition{Links: takeLinks(a)} }},
 	"degradelink": {"TARGET[,TARGET...] [delay=MS] [loss=PERCENT] [bandwidth=KIB_PER_SECOND] " + linksUsage, parseDegradeLink},
+	"delayzones":  {"ZONE ZONE MS", parseDelayZones},
+	"limitlink":   {"TARGET[,TARGET...] [bytes=PER_SECOND] [packets=PER_SECOND]", parseLimitLink},
+	"limitdisk":   {"TARGET[,TARGET...] [bytes=PER_SECOND] [syncs=PER_SECOND]", parseLimitDisk},
+	"slownode":    {"TARGET[,TARGET...] PERCENT [period=MS]", parseSlowNode},
 	"heal":        {"", func(*arguments) any { return Heal{} }},
 
 	"do":    {"TASK N [OPTION=VALUE...]", func(a *arguments) any { return parseTask(a, false) }},
@@ -137,6 +139,14 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE", parseExpectation},
 }
 
+func parsePauseNode(a *arguments) any {
+	command := PauseNode{Targets: a.takePositional("TARGET").parseTargets(), Duration: takeFaultDuration(a)}
+	if command.Targets[0] == TargetZone && command.Duration.Max == 0 {
+		a.recordError(errors.New("the target zone needs MS, because its workers resume only by themselves"))
+	}
+	return command
+}
+
 // takeRepairTargets returns the optional targets of a step that ends a fault. A role selects only running replicas.
 func takeRepairTargets(a *arguments) []Target {
 	if len(a.positional) == 0 {
@@ -176,6 +186,9 @@ func takeWorkerCount(a *arguments) int {
 func takeLinks(a *arguments) Links {
 	targets := a.takePositional("TARGET").parseTargets()
 	direction := a.takeOption("oneway", "false").parseChoice("in", "out", "true", "false")
+	if _, isSet := a.options["clients"]; isSet && targets[0] == TargetZone {
+		a.recordError(errors.New("option clients does not apply to the target zone, which always includes its workers"))
+	}
 	clients := a.takeOption("clients", "keep").parseChoice("keep", "cut", "true", "false")
 	return Links{
 		Targets: targets, Inbound: direction == "in" || direction == "false", Outbound: direction != "in",

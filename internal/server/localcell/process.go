@@ -24,6 +24,9 @@ type ProcessConfig struct {
 	LogPath string
 	// ExtraFiles become descriptors 3 and up of the child.
 	ExtraFiles []*os.File
+	// PrepareThread, if set, runs on the thread that then starts the child and is used for nothing else. The child
+	// inherits the thread's namespaces and seccomp filters.
+	PrepareThread func() error
 }
 
 // Process is a child process that the kernel kills when its parent dies, even if it is paused.
@@ -53,8 +56,15 @@ func StartProcess(config ProcessConfig) (*Process, error) {
 		// The parent-death signal is sent when the forking thread exits, so that thread must live
 		// as long as the child.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := command.Start()
+		var err error
+		if config.PrepareThread == nil {
+			defer runtime.UnlockOSThread()
+		} else {
+			err = config.PrepareThread()
+		}
+		if err == nil {
+			err = command.Start()
+		}
 		started <- err
 		if err == nil {
 			child.exitErr = command.Wait()

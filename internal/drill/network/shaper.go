@@ -1,0 +1,177 @@
+package network
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+)
+
+const (
+	// A limited link sends the packets of burstTime at once after it was idle, and drops a packet that would wait
+	// for more than maxQueueTime.
+	burstTime    = 8 * time.Millisecond
+	maxQueueTime = 200 * time.Millisecond
+	// maxDelayedFrameCount bounds the packets in flight to one name.
+	maxDelayedFrameCount = 1 << 14
+)
+
+// Shaper delays and limits the packets that one machine sends on the ports of a drill, so that TCP reacts as it does
+// on a real network. It does that in user space, because many kernels lack netem, and because a queueing discipline
+// would outlive the process. Packets without such a fault stay in the kernel.
+type Shaper struct {
+	interceptor *interceptor
+	address     netip.Addr
+	state       atomic.Pointer[shaperState]
+
+	// goroutines are the reader of the interceptor and the sender of each of queues.
+	goroutines errgroup.Group
+	ctx        context.Context
+	cancel     context.CancelFunc
+	// The remaining fields belong to the reader.
+	queues         map[string]*frameQueue
+	bytes, packets tokenBucket
+}
+
+// shaperState is the part of the rules that applies to the machine.
+type shaperState struct {
+	limit           LinkLimit
+	nameByAddress   map[netip.Addr]string
+	conditionByName map[string]Condition
+}
+
+// frameQueue holds the frames to one name, in order.
+type frameQueue struct {
+	frames    chan delayedFrame
+	bandwidth tokenBucket
+}
+
+type delayedFrame struct {
+	data []byte
+	due  time.Duration
+}
+
+// tokenBucket is the time until which a link is busy.
+type tokenBucket time.Duration
+
+// add returns the bucket after size more units at ratePerSecond, where 0 is no limit.
+func (b tokenBucket) add(now time.Duration, size, ratePerSecond int) tokenBucket {
+	if ratePerSecond == 0 {
+		return 0
+	}
+	duration := time.Duration(size) * time.Second / time.Duration(ratePerSecond)
+	return tokenBucket(max(time.Duration(b), now-burstTime) + duration)
+}
+
+// NewShaper returns a shaper without faults for the machine's address.
+func NewShaper(address netip.Addr) (*Shaper, error) {
+	opened, err := newInterceptor(address)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shaper{interceptor: opened, address: address, queues: map[string]*frameQueue{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.state.Store(&shaperState{})
+	s.goroutines.Go(func() error { return opened.readFrames(s.scheduleFrame) })
+	return s, nil
+}
+
+// SetRules replaces the faults. An address that no endpoint has belongs to Clients. It must not be called concurrently.
+func (s *Shaper) SetRules(rules Rules, endpoints []Endpoint) error {
+	state := &shaperState{nameByAddress: map[netip.Addr]string{}, conditionByName: map[string]Condition{}}
+	var ports []int
+	for _, endpoint := range endpoints {
+		state.nameByAddress[endpoint.Address] = endpoint.Name
+		ports = slices.Concat(ports, endpoint.PeerPorts, endpoint.ClientPorts)
+	}
+	localName := state.getName(s.address)
+	state.limit = rules.GetLinkLimit(localName)
+	state.conditionByName[Clients] = getShapedCondition(rules, localName, Clients)
+	var destinations []netip.Addr
+	for _, endpoint := range endpoints {
+		condition := getShapedCondition(rules, localName, endpoint.Name)
+		state.conditionByName[endpoint.Name] = condition
+		if condition != (Condition{}) {
+			destinations = append(destinations, endpoint.Address)
+		}
+	}
+	s.state.Store(state)
+	slices.Sort(ports)
+	includesAllDestinations := state.limit != LinkLimit{} || state.conditionByName[Clients] != Condition{}
+	return s.interceptor.selectPackets(slices.Compact(ports), destinations, includesAllDestinations)
+}
+
+// getShapedCondition leaves out the loss that a Filter causes. A Filter does not know the zones of the workers.
+func getShapedCondition(rules Rules, from, to string) Condition {
+	condition, lossPercent := rules.GetCondition(from, to), getLossPercent(rules, from, to)
+	if lossPercent == getLossPercent(rules, removeZone(from), removeZone(to)) {
+		lossPercent = 0
+	}
+	condition.IsDropping, condition.LossPercent = false, lossPercent
+	return condition
+}
+
+func (s *shaperState) getName(address netip.Addr) string {
+	if name, exists := s.nameByAddress[address]; exists {
+		return name
+	}
+	return Clients
+}
+
+func (s *Shaper) scheduleFrame(frame []byte, destination netip.Addr) {
+	state, now := s.state.Load(), clock.Now()
+	name := state.getName(destination)
+	condition, queue := state.conditionByName[name], s.getQueue(name)
+	busyUntil := time.Duration(max(s.bytes, s.packets, queue.bandwidth))
+	if busyUntil > now+maxQueueTime || rand.IntN(100) < condition.LossPercent {
+		return
+	}
+	s.bytes = s.bytes.add(now, len(frame), state.limit.BytesPerSecond)
+	s.packets = s.packets.add(now, 1, state.limit.PacketsPerSecond)
+	queue.bandwidth = queue.bandwidth.add(now, len(frame), condition.BytesPerSecond)
+	select {
+	case queue.frames <- delayedFrame{bytes.Clone(frame), max(now, busyUntil) + condition.drawPropagationDelay()}:
+	default:
+	}
+}
+
+func (s *Shaper) getQueue(name string) *frameQueue {
+	queue := s.queues[name]
+	if queue == nil {
+		queue = &frameQueue{frames: make(chan delayedFrame, maxDelayedFrameCount)}
+		s.queues[name] = queue
+		s.goroutines.Go(func() error {
+			s.sendFrames(queue.frames)
+			return nil
+		})
+	}
+	return queue
+}
+
+func (s *Shaper) sendFrames(frames <-chan delayedFrame) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case frame := <-frames:
+			if remaining := frame.due - clock.Now(); remaining > 0 && clock.Sleep(s.ctx, remaining) != nil {
+				return
+			}
+			s.interceptor.sendFrame(frame.data)
+		}
+	}
+}
+
+// Close ends the faults, and drops the packets in flight.
+func (s *Shaper) Close() error {
+	s.cancel()
+	return errors.Join(s.interceptor.close(), s.goroutines.Wait())
+}
