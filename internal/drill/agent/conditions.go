@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"github.com/rookline/lockcell/internal/drill/control"
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/slowdisk"
 )
@@ -97,6 +98,23 @@ func (r *run) setShaperRules(rules network.Rules) error {
 		return nil
 	}
 	return r.shaper.SetRules(rules, r.endpoints)
+}
+
+func (r *replica) takeDiskLimitUsage() history.Counters {
+	operationCount, busyTime := r.disk.TakeUsage()
+	return history.Counters{
+		history.DiskOperations: operationCount,
+		history.DiskBusyTime:   busyTime.Milliseconds(), history.DiskWaitTime: busyTime.Milliseconds(),
+	}
+}
+
+// takeLinkLimitUsage may be called once the run has a replica.
+func (r *run) takeLinkLimitUsage() history.Counters {
+	if r.shaper == nil {
+		return history.Counters{}
+	}
+	droppedCount, queueTime := r.shaper.TakeUsage()
+	return history.Counters{history.DroppedPackets: droppedCount, history.SendQueueTime: queueTime.Milliseconds()}
 }
 
 func (r *run) closeShaper() error {

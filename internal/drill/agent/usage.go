@@ -9,7 +9,12 @@ import (
 func (r *run) listRunningProcesses() (processes []sampler.Process) {
 	for _, replica := range r.listReplicas() {
 		if process := replica.process.Load(); process != nil && !process.HasExited() {
-			processes = append(processes, sampler.Process{Name: replica.listen.Name, ID: process.ID()})
+			processes = append(processes, sampler.Process{
+				Name:      replica.listen.Name,
+				ID:        process.ID(),
+				DiskLimit: replica.takeDiskLimitUsage(),
+				LinkLimit: r.takeLinkLimitUsage(),
+			})
 		}
 	}
 	for _, worker := range r.workers.Range {

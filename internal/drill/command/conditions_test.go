@@ -133,19 +133,33 @@ func TestLinkLimitsDelayAnswers(t *testing.T) {
 	skipWithoutNamespaces(t)
 	// Each task receives 500,000 bytes in over 333 packets.
 	const read = "do read 1 count=5 keys=1 size=100000"
-	result := startRunner(t, "startnodes 1; "+read+"; limitlink r1 bytes=1000000; starttimer bytes; "+read+
+	runner := startRunner(t, "startnodes 1; "+read+"; limitlink r1 bytes=1000000; starttimer bytes; "+read+
 		"; stoptimer bytes; limitlink r1 packets=666; starttimer packets; "+read+
-		"; stoptimer packets; limitlink r1 bytes=1; heal; "+read).requireVerdict(report.VerdictPassed)
+		"; stoptimer packets; limitlink r1 bytes=1; heal; "+read)
+	result := runner.requireVerdict(report.VerdictPassed)
 	require.Greater(t, result.TimersMs["bytes"], 400.0)
 	require.Greater(t, result.TimersMs["packets"], 400.0)
 	require.EqualValues(t, 20, result.Operations.Completed)
 	require.Zero(t, result.MajorityLossMs)
+	run, err := history.LoadRun(runner.directory)
+	require.NoError(t, err)
+	require.Len(t, run.Machines, 1)
+	var used history.Counters
+	for _, process := range run.Machines[0].Processes {
+		for _, sample := range process.Samples {
+			used.Add(sample.Counters)
+		}
+	}
+	require.Positive(t, used[history.SendQueueTime])
 }
 
 func TestDiskLimitLastsAcrossRestart(t *testing.T) {
 	t.Parallel()
 	result := startRunner(t, "startnodes 1; limitdisk r1 syncs=25; stopnode r1; revivenode; waithealthy; "+
-		"starttimer syncs; do overwrite 1 count=10 keys=1; stoptimer syncs").requireVerdict(report.VerdictPassed)
+		"starttimer syncs; do overwrite 1 count=10 keys=1; stoptimer syncs; limitdisk r1 bytes=1000000; "+
+		"starttimer bytes; do overwrite 1 count=5 keys=1 size=100000; stoptimer bytes").
+		requireVerdict(report.VerdictPassed)
+	require.Greater(t, result.TimersMs["bytes"], 400.0)
 	require.Greater(t, result.TimersMs["syncs"], 350.0)
 }
 

@@ -31,6 +31,8 @@ type Shaper struct {
 	interceptor *interceptor
 	address     netip.Addr
 	state       atomic.Pointer[shaperState]
+	// droppedCount and queueTime are the results of TakeUsage.
+	droppedCount, queueTime atomic.Int64
 
 	// goroutines are the reader of the interceptor and the sender of each of queues.
 	goroutines errgroup.Group
@@ -132,14 +134,17 @@ func (s *Shaper) scheduleFrame(frame []byte, destination netip.Addr) {
 	condition, queue := state.conditionByName[name], s.getQueue(name)
 	busyUntil := time.Duration(max(s.bytes, s.packets, queue.bandwidth))
 	if busyUntil > now+maxQueueTime || rand.IntN(100) < condition.LossPercent {
+		s.droppedCount.Add(1)
 		return
 	}
+	s.queueTime.Add(int64(max(busyUntil-now, 0)))
 	s.bytes = s.bytes.add(now, len(frame), state.limit.BytesPerSecond)
 	s.packets = s.packets.add(now, 1, state.limit.PacketsPerSecond)
 	queue.bandwidth = queue.bandwidth.add(now, len(frame), condition.BytesPerSecond)
 	select {
 	case queue.frames <- delayedFrame{bytes.Clone(frame), max(now, busyUntil) + condition.drawPropagationDelay()}:
 	default:
+		s.droppedCount.Add(1)
 	}
 }
 
@@ -168,6 +173,11 @@ func (s *Shaper) sendFrames(frames <-chan delayedFrame) {
 			s.interceptor.sendFrame(frame.data)
 		}
 	}
+}
+
+// TakeUsage returns the dropped packets since its last call, and the total time that packets waited for a link.
+func (s *Shaper) TakeUsage() (droppedCount int64, queueTime time.Duration) {
+	return s.droppedCount.Swap(0), time.Duration(s.queueTime.Swap(0))
 }
 
 // Close ends the faults, and drops the packets in flight.

@@ -15,6 +15,14 @@ func (p *plan) countWorkerMachines() int {
 	return max(len(p.workerZones), 1)
 }
 
+// countCores returns the cores for the worker processes of m. The namespaces of one machine share its cores.
+func (w *workerPool) countCores(m *machine) int {
+	if m.namespace == nil {
+		return m.CoreCount
+	}
+	return max(m.CoreCount/max(len(w.plan.workerZones), 1), 1)
+}
+
 // listNamespaceRoles returns the machines that network nftables needs. The first one is for workers.
 func (p *plan) listNamespaceRoles() (roles []InventoryMachine) {
 	for range p.countWorkerMachines() {

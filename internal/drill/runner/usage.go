@@ -77,6 +77,9 @@ func (l *phaseLog) listSpans() []history.PhaseSpan {
 
 // collectUsage records the samples and phases of every machine that answers.
 func (r *Runner) collectUsage(ctx context.Context) error {
+	if r.router != nil {
+		defer r.recorder.update(func(run *history.Run) { run.Machines = mergeNamespaces(run.Machines) })
+	}
 	return runOnAll(r.machines, func(m *machine) error {
 		phases := m.phases.listSpans()
 		usage, err := callAgent(ctx, m, agent.StopSampling, control.Empty{})

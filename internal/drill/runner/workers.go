@@ -113,7 +113,7 @@ func (w *workerPool) countProcesses(m *machine, machineCount int) int {
 	clientCount := divideUp(w.plan.peakClientCount, machineCount)
 	return max(
 		divideUp(minProcessCount, machineCount),
-		min(divideUp(clientCount, preferredClientsPerProcess), m.CoreCount),
+		min(divideUp(clientCount, preferredClientsPerProcess), w.countCores(m)),
 		divideUp(clientCount, maxClientsPerProcess),
 	)
 }

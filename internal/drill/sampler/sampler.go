@@ -23,6 +23,9 @@ const (
 type Process struct {
 	Name string
 	ID   int
+	// DiskLimit and LinkLimit are the effects of the drill's limits since the previous sample, which the kernel
+	// does not count. The link is that of the machine.
+	DiskLimit, LinkLimit history.Counters
 }
 
 // Sampler samples in the background from Start to Stop.
@@ -78,6 +81,8 @@ func (s *Sampler) takeSample() {
 	for _, process := range s.listProcesses() {
 		series := s.getProcessSeries(process, now)
 		used := s.measureProcess(process.ID)
+		used.Add(process.DiskLimit)
+		total.Add(process.LinkLimit)
 		series.Samples[len(series.Samples)-1].Counters.Add(used)
 		total[history.CoreWaitTime] += used[history.CoreWaitTime]
 	}

@@ -41,7 +41,9 @@ func sendOverLoopback(t *testing.T, sizeBytes int) {
 
 func TestSamplesMachineAndProcess(t *testing.T) {
 	const exitedProcessID = 1<<22 + 1 // above PID_MAX_LIMIT
-	s := Start(t.TempDir(), func() []Process { return []Process{{"r1", os.Getpid()}, {"r2", exitedProcessID}} })
+	s := Start(t.TempDir(), func() []Process {
+		return []Process{{Name: "r1", ID: os.Getpid()}, {Name: "r2", ID: exitedProcessID}}
+	})
 	for transferStart := time.Now(); time.Since(transferStart) < 100*time.Millisecond; {
 		sendOverLoopback(t, 8<<20)
 	}

@@ -1,4 +1,4 @@
-// Package slowdisk makes the disk of one process slow, by delaying its calls of fsync and fdatasync.
+// Package slowdisk makes the disk of one process slow, by delaying its positioned writes and its syncs.
 //
 // It receives those calls through seccomp_unotify(2). Unlike a cgroup, that needs no privilege, leaves nothing
 // behind, and does not stall the other users of the file system's journal.
@@ -8,12 +8,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -27,6 +28,9 @@ type Limit struct{ BytesPerSecond, SyncsPerSecond int }
 
 // Disk is the disk of one process and its successors. The zero value has no limit. It is safe for concurrent use.
 type Disk struct {
+	// operationCount and busyTime are the results of TakeUsage.
+	operationCount, busyTime atomic.Int64
+
 	mutex sync.Mutex
 	limit Limit
 	// limitContext ends when limit is replaced.
@@ -36,9 +40,12 @@ type Disk struct {
 
 // notification is struct seccomp_notif.
 type notification struct {
-	id       uint64
-	threadID uint32
-	_        [68]byte
+	id        uint64
+	threadID  uint32
+	_         uint32
+	number    int32
+	_         [12]byte
+	arguments [6]uint64
 }
 
 // response is struct seccomp_notif_resp.
@@ -73,6 +80,11 @@ func (d *Disk) SetLimit(limit Limit) {
 	d.limitContext, d.endLimit = context.WithCancel(context.Background())
 }
 
+// TakeUsage returns the number of delayed calls since its last call, and the time that they took the disk.
+func (d *Disk) TakeUsage() (operationCount int64, busyTime time.Duration) {
+	return d.operationCount.Swap(0), time.Duration(d.busyTime.Swap(0))
+}
+
 func (d *Disk) getLimit() (Limit, context.Context) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -84,7 +96,7 @@ func (d *Disk) getLimit() (Limit, context.Context) {
 func (d *Disk) AttachToThread() error {
 	listener, err := installFilter()
 	if err == nil {
-		go d.serveSyncs(listener)
+		go d.serveCalls(listener)
 	}
 	return err
 }
@@ -92,6 +104,8 @@ func (d *Disk) AttachToThread() error {
 func installFilter() (listener int, err error) {
 	instructions := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the number of the system call
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_PWRITE64, Jt: 4},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_SYNC_FILE_RANGE, Jt: 3},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
@@ -111,10 +125,10 @@ func installFilter() (listener int, err error) {
 	return int(descriptor), nil
 }
 
-// serveSyncs answers one call at a time, until no process has the filter.
-func (d *Disk) serveSyncs(listener int) {
+// serveCalls answers one call at a time, until no process has the filter.
+func (d *Disk) serveCalls(listener int) {
 	defer unix.Close(listener) //nolint:errcheck // No data can be lost.
-	var current schedule
+	current := process{disk: d, files: map[uint64]syncedFile{}}
 	for {
 		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		_, err := unix.Poll(events, -1)
@@ -126,7 +140,7 @@ func (d *Disk) serveSyncs(listener int) {
 		// Either call fails if a signal has interrupted the process, which then repeats its system call.
 		var request notification
 		if callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&request)) == nil {
-			current.delaySync(d, int(request.threadID))
+			current.delayCall(&request)
 			reply := response{id: request.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 			for errors.Is(callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&reply)), unix.EINTR) {
 				runtime.Gosched()
@@ -143,28 +157,55 @@ func callIoctl(descriptor int, request uintptr, argument unsafe.Pointer) error {
 	return nil
 }
 
-// schedule is the state of one process under one limit.
-type schedule struct {
-	// limitEnd identifies the limit.
-	limitEnd     <-chan struct{}
-	writtenBytes uint64
-	busyUntil    time.Duration
+// process is the state of the disk for one process.
+type process struct {
+	disk *Disk
+	// files holds the file that was last synced through each descriptor.
+	files     map[uint64]syncedFile
+	busyUntil time.Duration
 }
 
-// delaySync waits for one sync, and for the bytes that the process has written since its previous one.
-func (s *schedule) delaySync(d *Disk, threadID int) {
-	limit, ctx := d.getLimit()
-	if limit == (Limit{}) {
+type syncedFile struct {
+	info   os.FileInfo
+	offset uint64
+}
+
+// delayCall returns when the disk has executed the call.
+func (p *process) delayCall(call *notification) {
+	syncCount, byteCount := uint64(0), call.arguments[2]
+	if call.number != unix.SYS_PWRITE64 {
+		syncCount, byteCount = 1, p.measureAppendedBytes(int(call.threadID), call.arguments[0])
+	}
+	limit, ctx := p.disk.getLimit()
+	duration := max(computeDuration(syncCount, limit.SyncsPerSecond), computeDuration(byteCount, limit.BytesPerSecond))
+	if duration == 0 {
 		return
 	}
-	writtenBytes := max(readWrittenBytes(threadID), s.writtenBytes)
-	if s.limitEnd != ctx.Done() {
-		*s = schedule{limitEnd: ctx.Done(), writtenBytes: writtenBytes}
+	start := max(p.busyUntil, clock.Now()-burstTime)
+	p.busyUntil = start + duration
+	if clock.Sleep(ctx, p.busyUntil-clock.Now()) != nil {
+		p.busyUntil = max(start, clock.Now()) // A new limit has ended the delay.
 	}
-	duration := max(
-		computeDuration(1, limit.SyncsPerSecond), computeDuration(writtenBytes-s.writtenBytes, limit.BytesPerSecond))
-	s.writtenBytes, s.busyUntil = writtenBytes, max(s.busyUntil, clock.Now()-burstTime)+duration
-	_ = clock.Sleep(ctx, s.busyUntil-clock.Now()) // A new limit ends the delay.
+	p.disk.operationCount.Add(1)
+	p.disk.busyTime.Add(int64(p.busyUntil - start))
+}
+
+// measureAppendedBytes returns what write(2) has added to a file since its previous sync. The write_bytes of
+// proc_pid_io(5) cannot replace this, because it counts a whole folio of up to 2 MiB for each small write.
+func (p *process) measureAppendedBytes(threadID int, descriptor uint64) uint64 {
+	info, err := os.Stat(fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor))
+	if err != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	// An error means that the process has exited.
+	details, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, descriptor))
+	current, previous := syncedFile{info: info}, p.files[descriptor]
+	_, _ = fmt.Sscanf(string(details), "pos: %d", &current.offset)
+	p.files[descriptor] = current
+	if os.SameFile(previous.info, info) && previous.offset <= current.offset {
+		return current.offset - previous.offset
+	}
+	return current.offset
 }
 
 func computeDuration(count uint64, ratePerSecond int) time.Duration {
@@ -172,14 +213,4 @@ func computeDuration(count uint64, ratePerSecond int) time.Duration {
 		return 0
 	}
 	return time.Duration(float64(count) / float64(ratePerSecond) * float64(time.Second))
-}
-
-// readWrittenBytes returns what the whole process has sent or will send to storage, or 0 if it has exited.
-func readWrittenBytes(threadID int) uint64 {
-	process, err := procfs.NewProc(threadID)
-	if err != nil {
-		return 0
-	}
-	counters, _ := process.IO()
-	return counters.WriteBytes
 }
