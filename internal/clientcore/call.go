@@ -32,6 +32,8 @@ type Call struct {
 	// HasOptionalKey lets the pool set Request.Id to nil if the disks have no space for the result of a key. The result of
 	// a gateway-assigned ID needs none for long, but a lost reply then makes the outcome unknown.
 	HasOptionalKey bool
+	// Timing, if not nil, is filled in. It is not for an open read.
+	Timing *CallTiming
 	// Owner and Label are for the Host and the Observer.
 	Owner, Label any
 	Response     *wire.Response
@@ -55,10 +57,11 @@ type Call struct {
 
 // sentCopy is an unanswered copy of a call.
 type sentCopy struct {
-	call                   *Call
-	sentAt, observedSentAt time.Duration
-	lane                   wire.Lane
-	costBytes              int
+	call *Call
+	// sentAt follows encodedAt by the wait for a send interval.
+	encodedAt, sentAt, observedSentAt time.Duration
+	lane                              wire.Lane
+	costBytes                         int
 }
 
 // HasEnded reports whether Response or Failure is set.
@@ -83,6 +86,7 @@ func (p *Pool) Start(call *Call, now time.Duration) {
 	if leaseMs := call.Request.GetCreateSession().GetLeaseMs(); leaseMs != 0 {
 		p.minLease = min(p.minLease, max(time.Duration(leaseMs)*time.Millisecond, wire.MinSessionLease))
 	}
+	call.Timing.recordStart(now, p.active != nil && !p.active.isDormant)
 	p.dials.recordCall(now)
 	p.enqueueCall(call, now)
 	p.Advance(now)
@@ -274,7 +278,8 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 			p.budget.chargeHedge()
 		}
 	}
-	sent := sentCopy{call: call, observedSentAt: p.observeSend(target, call, call.Request, reason)}
+	call.Timing.prepareCopy(call.Request, target, now)
+	sent := sentCopy{call: call, encodedAt: now, observedSentAt: p.observeSend(target, call, call.Request, reason)}
 	sent.lane, sent.costBytes = call.Request.ComputeCost()
 	p.sendFrame(target, call.Request)
 	target.heldBytes[sent.lane] += sent.costBytes
@@ -340,6 +345,7 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 		}
 		p.budget.recordCompletion(sent.lane)
 		p.errorCounts[sent.lane] = 0
+		call.Timing.recordAnswer(sent, response, now)
 		p.endCallWithReply(call, outcome, response)
 	}
 }

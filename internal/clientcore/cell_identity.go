@@ -84,7 +84,10 @@ func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Dur
 	if len(p.survey.candidates) == 0 {
 		p.survey.asked = nil
 	}
-	target.heldHello = &wire.ServerHello{Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory}
+	target.heldHello = &wire.ServerHello{
+		Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory,
+		ReportsTiming: hello.ReportsTiming,
+	}
 	p.survey.candidates, p.maintainAt = append(p.survey.candidates, target), now
 }
 

@@ -42,6 +42,8 @@ type connection struct {
 	reads  map[uint64]*Call
 
 	credit *wire.Credit
+	// reportsTiming is wire.ServerHello.ReportsTiming.
+	reportsTiming bool
 	// heldBytes is the cost of the copies in each lane.
 	heldBytes [wire.LaneNone + 1]int
 	// needsFlush is set while the host has buffered frames. They wait for the send interval at most until flushDeadline.

@@ -64,7 +64,7 @@ func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration
 func (p *Pool) addConnection(target *endpoint, hello *wire.ServerHello, now time.Duration) {
 	p.finishDial(target, nil, now)
 	target.connection = &connection{
-		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(),
+		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(), reportsTiming: hello.GetReportsTiming(),
 		copies: make(map[uint64]sentCopy), reads: make(map[uint64]*Call), openedAt: now, receivedAt: now,
 	}
 	p.connections = append(p.connections, target.connection)

@@ -19,6 +19,7 @@ type applier struct {
 
 // Apply implements node.Workers.
 func (e *engine) Apply(batches []*logwire.CommittedBatch) {
+	e.server.recordCommits(batches)
 	e.applier.inbox.PutWithoutWakeup(batches...)
 	e.server.scheduler.Start(&e.applier.task)
 }

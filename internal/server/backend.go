@@ -19,7 +19,7 @@ func (s *server) startFrontend() {
 	config.Logger, config.Observe, config.Users, config.Audit = s.logger, s.metrics.observeRequest, s.users, s.audit
 	config.Poller, config.Scheduler, config.WriteBackup = s.mesh.GetPoller(), s.scheduler, s.writeBackup
 	config.ObserveQueueDelay = func(delay time.Duration) { s.metrics.latency.RecordStage(latency.StageQueue, delay) }
-	config.Traffic = &s.traffic
+	config.Traffic, config.Entries = &s.traffic, &s.entries
 	config.ReportBacklog = func() { s.inbox.Put(node.Func((*node.Node).ReportConnectionBacklog)) }
 	s.service = frontend.NewService(config)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/server/latency"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -131,7 +132,10 @@ func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool)
 }
 
 // Persist implements node.Workers.
-func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.Put(messages...) }
+func (e *engine) Persist(messages []*raftpb.Message) {
+	e.server.recordLogStep(messages, (*latency.EntryLog).RecordWrite)
+	e.logInbox.Put(messages...)
+}
 
 // SaveIdentity implements node.Workers.
 func (e *engine) SaveIdentity(identity []byte) { e.identityInbox.Put(identity) }

@@ -98,6 +98,7 @@ func (e *engine) persistMessages(messages []*raftpb.Message) error {
 	if err := replica.Persist(e.replica.Core.Log(), messages, e.awaitInstallation); err != nil {
 		return err
 	}
+	e.server.recordLogStep(messages, (*latency.EntryLog).RecordSync)
 	e.server.inbox.Put(node.Persisted{Replica: e.replica, Messages: messages})
 	if slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.Entries) > 0 }) {
 		timer.Finish()

@@ -23,6 +23,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/frontend"
+	"github.com/rookline/lockcell/internal/server/latency"
 	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
@@ -39,6 +40,7 @@ type server struct {
 	metrics   *metrics
 	directory *directoryExchange
 	traffic   traffic.Recorder
+	entries   latency.EntryLog
 	// trafficReplies maps the ID of each running query to its channel of memberTraffic.
 	trafficReplies sync.Map
 	// statusCalls belongs to the loop. It begins with the calls whose status is being computed.

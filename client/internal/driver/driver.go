@@ -152,6 +152,9 @@ func (d *Driver) Execute(ctx, scope context.Context, request *wire.Request) (*wi
 	if !waitForSignal(ctx, scope, signal) {
 		d.cancelCall(call, getStopCause(ctx, scope))
 	}
+	if call.Timing != nil && call.Timing.IsAnswered {
+		rawclient.GetTimingObserver(ctx)(call.Timing)
+	}
 	return call.Response, call.Failure
 }
 
@@ -160,6 +163,9 @@ func (d *Driver) startCall(ctx, scope context.Context, request *wire.Request) (*
 	signal := make(chan struct{}, 1)
 	call := &clientcore.Call{Request: request, Owner: signal, Label: ctx}
 	call.HasOptionalKey = request.GetId().GetKey() != "" && rawclient.HasOptionalKey(ctx)
+	if rawclient.GetTimingObserver(ctx) != nil && request.Class() != wire.ClassOpenRead {
+		call.Timing = new(clientcore.CallTiming)
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.Deadline = deadline.Sub(d.startTime)
 	}

@@ -52,6 +52,8 @@ type Origin struct {
 	// ArrivedAt and Annotation are for the driver.
 	ArrivedAt  time.Duration
 	Annotation any
+	// Timeline is nil unless the client has asked for the timing of the request.
+	Timeline *router.Timeline
 	// isAwaited marks a request with exactly one reply.
 	isAwaited bool
 }
@@ -82,8 +84,11 @@ func NewCall(client *Client, request *wire.Request) *Call {
 	call := &Call{Origin: Origin{Client: client, Tag: request.Tag, Operation: operation.Name}, class: operation.Class}
 	call.lane, call.costBytes = request.ComputeCost()
 	call.isAwaited = call.lane != wire.LaneNone
-	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call}
-	request.Tag = 0 // The tag belongs to the connection, not in the log.
+	if request.ReportTiming && call.isAwaited {
+		call.Timeline = new(router.Timeline)
+	}
+	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call, Timeline: call.Timeline}
+	request.Tag, request.ReportTiming = 0, false // They belong to the connection, not in the log.
 	return call
 }
 
@@ -157,6 +162,7 @@ func (g *Gateway) answerCall(call *Call, response *wire.Response, chargedBytes i
 		call.routed.Done(response)
 		return
 	}
+	call.Timeline.RecordEnd(g.now)
 	g.charge(call.Client.account, call.lane, -call.costBytes)
 	g.releaseShare(call, response.Error == nil)
 	g.send(Reply{Origin: call.Origin, Response: response, ChargedBytes: chargedBytes, IsLast: true})

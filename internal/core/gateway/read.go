@@ -58,6 +58,7 @@ func (g *Gateway) ExecuteReads(calls []*router.Call, minIndex uint64) {
 			call = &Call{Origin: Origin{Client: &g.internalClient}, routed: *routed}
 		}
 		call.minIndex, call.isLarge = minIndex, routed.Request.Describe().Cost == wire.CostScan
+		call.Timeline.RecordEnd(g.now)
 		g.scheduleRead(call)
 	}
 }

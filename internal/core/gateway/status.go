@@ -47,7 +47,10 @@ type statusPublisher struct {
 // GetHello returns the current ServerHello, which is immutable.
 func (g *Gateway) GetHello() *wire.ServerHello {
 	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit || g.hello.MemberDirectory != g.directory {
-		g.hello = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit, MemberDirectory: g.directory}
+		g.hello = &wire.ServerHello{
+			ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit, MemberDirectory: g.directory,
+			ReportsTiming: true,
+		}
 	}
 	return g.hello
 }

@@ -43,6 +43,6 @@ func (n *Node) publish(publication apply.Publication) {
 	}
 	n.router.SetApplied(publication.Position.Index)
 	for _, result := range publication.Results {
-		n.router.Complete(result.Token, result.Response)
+		n.router.CompleteApplied(result.Token, result.EntryIndex, result.Response)
 	}
 }

@@ -197,6 +197,7 @@ func (r *Router) markSent(call *Call) *logwire.Command {
 	}
 	call.isSent = true
 	call.sendCount++
+	call.Timeline.recordSend(r.now)
 	lane := &f.lanes[call.laneIndex]
 	if lane.getUsedWindowBytes() == 0 {
 		lane.progressAt = r.now

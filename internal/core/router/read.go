@@ -63,6 +63,9 @@ func (r *Router) requestReadIndex() {
 	}
 	reads.sentSequence++
 	reads.sentAt = r.now
+	for _, call := range reads.fresh {
+		call.Timeline.recordSend(r.now)
+	}
 	if len(reads.fresh) > 0 {
 		reads.groups = append(reads.groups, readGroup{calls: reads.fresh, sequence: reads.sentSequence})
 		reads.fresh = make([]*Call, 0, len(reads.fresh))
@@ -141,6 +144,11 @@ func (r *Router) receiveReadIndex(peer string, reply *peerwire.ReadIndex) {
 		group.isConfirmed = reads.confirmers.confirms(group.answer, group.sequence)
 		if !group.isConfirmed && reads.confirmers.confirms(reply, group.sequence) {
 			group.answer, group.isConfirmed = reply, true // The voters have changed, or the primary has a lease now.
+		}
+		if group.isConfirmed {
+			for _, call := range group.calls {
+				call.Timeline.recordConfirmation(r.now)
+			}
 		}
 	}
 	r.SetApplied(reads.appliedIndex)

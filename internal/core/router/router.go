@@ -34,6 +34,8 @@ type Call struct {
 	Owner any
 	// IsBulk makes a small request queue with the large ones.
 	IsBulk bool
+	// Timeline, if not nil, receives the times of the call's steps.
+	Timeline *Timeline
 
 	deadline time.Duration
 	// relayingPeer, unless it is empty, is the gateway that relayed the call.
@@ -100,6 +102,7 @@ func (r *Router) Advance(now time.Duration) { r.now = now }
 // Submit accepts a mutation, a linearizable read or an Administer request.
 func (r *Router) Submit(call *Call) {
 	call.deadline = r.now + CallTimeout
+	call.Timeline.recordSubmit(r.now, r.view.Primary != "")
 	if isRead(call) {
 		r.reader.fresh = append(r.reader.fresh, call)
 	} else {

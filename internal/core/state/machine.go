@@ -35,6 +35,8 @@ type Entry struct {
 type Result struct {
 	Token    uint64
 	Response *wire.Response
+	// EntryIndex is that of the command's entry.
+	EntryIndex uint64
 }
 
 // Output is what one Apply call produced. The caller owns it.
@@ -213,7 +215,7 @@ func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, 
 				response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
 					"the stored result of the request is damaged")
 			}
-			result := Result{Token: command.Token, Response: response}
+			result := Result{Token: command.Token, Response: response, EntryIndex: m.tx.Header.Index}
 			isHeld := m.holdResult(command.Request, result)
 			if !isHeld {
 				output.Results = append(output.Results, result)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,9 +52,22 @@ func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	require.Positive(t, result.Reconnects)
 	require.Positive(t, result.Resources.Goroutines.Peak)
 	require.Positive(t, result.Resources.HeapBytes.Peak)
+	require.Positive(t, result.MachineDetails[0].Usage.GetBusyCores())
+	require.Len(t, result.MachineDetails[0].Processes, 4)
+	require.True(t, slices.ContainsFunc(result.Members, func(m report.MemberUsage) bool { return m.LatencyMs.Count > 0 }))
+	require.Equal(t, "preload", result.RunPhases[0].Name)
 	profiles, err := os.ReadDir(filepath.Join(runner.directory, "profiles"))
 	require.NoError(t, err)
 	require.Len(t, profiles, 1)
+}
+
+func TestLatencyOfSampledOperationsIsSplit(t *testing.T) {
+	t.Parallel()
+	result := startRunner(t, "startnodes 3; do overwrite 20 count=30").requireVerdict(report.VerdictPassed)
+	writes := result.LatencyBreakdownMs["write"]
+	require.Positive(t, writes.Count)
+	require.Positive(t, writes.Typical["quorum"]+writes.Typical["sync"])
+	require.Zero(t, writes.Typical["unsplit"])
 }
 
 func TestReplacementAndResizeOfAShardGroupAreMeasured(t *testing.T) {

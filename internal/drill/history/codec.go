@@ -13,7 +13,7 @@ import (
 //
 // A history file is fileHeader followed by an S2 stream, which supplies compression and checksums.
 // The stream holds records, each after its 2-byte length, and ends with a length of 0. A record is a
-// bit mask of its nonzero numbers, those numbers as varints, and its strings.
+// bit mask of its nonzero numbers, those numbers as varints, its strings, and any Breakdown as signed varints.
 const FormatVersion = 1
 
 const (
@@ -66,7 +66,29 @@ func (c *codec) appendRecord(buffer []byte, r *Record) []byte {
 	for ; mask != 0; mask &= mask - 1 {
 		buffer = binary.AppendUvarint(buffer, numbers[bits.TrailingZeros64(mask)])
 	}
-	return append(append(append(buffer, r.Path...), r.Replica...), r.LockPath...)
+	buffer = append(append(append(buffer, r.Path...), r.Replica...), r.LockPath...)
+	if r.Breakdown != nil {
+		for _, duration := range r.Breakdown {
+			buffer = binary.AppendVarint(buffer, int64(duration))
+		}
+	}
+	return buffer
+}
+
+// decodeBreakdown returns nil if encoded is empty.
+func decodeBreakdown(encoded []byte) (breakdown *Breakdown, ok bool) {
+	if len(encoded) == 0 {
+		return nil, true
+	}
+	breakdown = new(Breakdown)
+	for part := range breakdown {
+		duration, size := binary.Varint(encoded)
+		if size <= 0 {
+			return nil, false
+		}
+		breakdown[part], encoded = time.Duration(duration), encoded[size:]
+	}
+	return breakdown, len(encoded) == 0
 }
 
 func (c *codec) decodeRecord(encoded []byte, r *Record) error {
@@ -79,11 +101,15 @@ func (c *codec) decodeRecord(encoded []byte, r *Record) error {
 	encoded, ok := decodeNumbers(encoded[size:], &n)
 	pathBytes, replicaBytes, lockPathBytes := n[8], n[9], n[18]
 	if !ok || max(pathBytes, replicaBytes, lockPathBytes) > maxRecordBytes ||
-		pathBytes+replicaBytes+lockPathBytes != uint64(len(encoded)) ||
+		pathBytes+replicaBytes+lockPathBytes > uint64(len(encoded)) ||
 		n[0] == 0 || n[0] >= uint64(kindLimit) || n[2] >= uint64(ClassLimit) || n[22] >= uint64(outcomeLimit) {
 		return errMalformedRecord
 	}
-	text := string(encoded)
+	text := string(encoded[:pathBytes+replicaBytes+lockPathBytes])
+	breakdown, ok := decodeBreakdown(encoded[len(text):])
+	if !ok {
+		return errMalformedRecord
+	}
 	*r = Record{
 		Kind: Kind(n[0]), Worker: n[1], Class: Class(n[2]), Intended: decodeTime(n[3], c.completed),
 		Sent: decodeTime(n[4], c.completed), Completed: c.completed, Flags: Flags(n[5]), Session: n[6],
@@ -92,7 +118,7 @@ func (c *codec) decodeRecord(encoded []byte, r *Record) error {
 		Condition: wire.Condition_Kind(n[19]), ConditionRevision: n[20],
 		EventType: wire.Event_Type(n[21]), Outcome: Outcome(n[22]),
 		Path: text[:pathBytes], Replica: text[pathBytes : pathBytes+replicaBytes],
-		LockPath: text[pathBytes+replicaBytes:],
+		LockPath: text[pathBytes+replicaBytes:], Breakdown: breakdown,
 	}
 	return nil
 }

@@ -190,6 +190,8 @@ type Record struct {
 	// Times are readings of clock.Now on the worker's machine. Sent is read before the first copy of
 	// a request is sent, and Completed after the reply arrived or the caller gave up.
 	Intended, Sent, Completed time.Duration
+	// Breakdown is nil unless the operation is among the sample whose latency was split.
+	Breakdown *Breakdown
 
 	// Code is 0 for success. A call without an answer has OUTCOME_UNKNOWN, or UNAVAILABLE if the
 	// library reported that no copy was executed.

@@ -84,6 +84,9 @@ func (t metricTable) markPhase(prefix string, phase *Phase) {
 		t.markUnknown(latency.Count == 0, reason, prefix+"latency_ms_by_class."+class)
 		t.markVacuous(latency.Count == 0, reason, prefix+"throughput_per_second_by_class."+class)
 	}
+	for class, split := range phase.LatencyBreakdownMs {
+		t.markUnknown(split.Count == 0, "no "+class+" operation was sampled", prefix+"latency_breakdown_ms."+class)
+	}
 	t.markUnknown(phase.Shards.PlannedMoveMs.Count == 0, "no planned move of a shard was measured", prefix+"shards.planned_move_ms")
 	t.markUnknown(phase.Shards.CrashMoveMs.Count == 0, "no owner of a shard crashed", prefix+"shards.crash_move_ms")
 	t.markUnknown(phase.Shards.FirstOwnerMs.Count == 0, "no shard was added", prefix+"shards.first_owner_ms")

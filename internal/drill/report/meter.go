@@ -115,6 +115,7 @@ func (m *meter) measureRecord(record *history.Record) measurement {
 		latency: min(completed-intended, maxFiniteLatency), lag: cmp.Or(record.Sent, completed) - intended,
 		isHealthy: m.health.IsHealthy(record.Worker, intended, completed),
 		member:    m.selections.findMember(record.Worker, cmp.Or(record.Sent, completed)),
+		breakdown: record.Breakdown,
 	}
 	if record.Outcome != history.OutcomeCompleted {
 		operation.latency = infiniteLatency

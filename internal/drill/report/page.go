@@ -65,6 +65,7 @@ func renderPage(r *Report, run *history.Run) ([]byte, error) {
 		"formatMegabytes":   func(byteCount float64) string { return formatNumber(byteCount / 1e6) },
 		"formatSeconds":     func(milliseconds float64) string { return formatNumber(milliseconds / 1000) },
 		"layOutOperations":  layOutOperations,
+		"layOutBreakdown":   layOutBreakdown,
 		"newLatencyRow": func(name string, latency Quantiles, perSecond float64) latencyRow {
 			return latencyRow{name, latency, perSecond}
 		},

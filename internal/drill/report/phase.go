@@ -53,6 +53,7 @@ type measurement struct {
 	isBystander         bool
 	member              string // empty if unknown
 	intended, completed time.Duration
+	breakdown           *history.Breakdown // nil unless sampled
 	latency, lag        time.Duration
 }
 
@@ -65,6 +66,7 @@ type phaseMeter struct {
 	latencyByClass                 [history.ClassLimit]histogram
 	lag                            histogram
 	bystanderLatency, bystanderLag histogram
+	breakdownByClass               [history.ClassLimit]breakdownHistogram
 	latencyByMember                histogramTable
 }
 
@@ -72,7 +74,7 @@ func newPhaseMeter(spans spanList) *phaseMeter {
 	p := &phaseMeter{spans: spans, lag: newHistogram(reportSignificantDigits), latencyByMember: histogramTable{}}
 	p.bystanderLatency, p.bystanderLag = newHistogram(reportSignificantDigits), newHistogram(reportSignificantDigits)
 	for _, class := range timedClasses {
-		p.latencyByClass[class] = newHistogram(reportSignificantDigits)
+		p.latencyByClass[class], p.breakdownByClass[class] = newHistogram(reportSignificantDigits), breakdownHistogram{}
 	}
 	return p
 }
@@ -96,6 +98,9 @@ func (p *phaseMeter) add(m *measurement) {
 	}
 	p.latencyByClass[m.class].add(m.latency)
 	p.lag.add(m.lag)
+	if m.breakdown != nil && m.outcome == history.OutcomeCompleted {
+		p.breakdownByClass[m.class].add(m.breakdown)
+	}
 	if m.member != "" {
 		p.latencyByMember.getHistogram(m.member).add(m.latency)
 	}
@@ -119,6 +124,7 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	for _, class := range timedClasses {
 		p.completedByClass[class] += other.completedByClass[class]
 		p.latencyByClass[class].Merge(other.latencyByClass[class].Histogram)
+		p.breakdownByClass[class].merge(other.breakdownByClass[class])
 	}
 }
 
@@ -127,6 +133,7 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 		Operations: p.operations, GeneratorLagMs: p.lag.computeQuantiles(),
 		Bystander:        BystanderSummary{p.bystanderLatency.computeQuantiles(), p.bystanderLag.computeQuantiles()},
 		LatencyMsByClass: map[string]Quantiles{}, ThroughputPerSecondByClass: map[string]float64{},
+		LatencyBreakdownMs: map[string]LatencyBreakdown{},
 	}
 	duration := p.spans.sumDurations()
 	latency := newHistogram(reportSignificantDigits)
@@ -134,6 +141,7 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	for _, class := range timedClasses {
 		quantiles := p.latencyByClass[class].computeQuantiles()
 		phase.LatencyMsByClass[class.String()] = quantiles
+		phase.LatencyBreakdownMs[class.String()] = p.breakdownByClass[class].summarize()
 		phase.WorstClassP99Ms = max(phase.WorstClassP99Ms, quantiles.P99)
 		phase.ThroughputPerSecondByClass[class.String()] = computeRate(float64(p.completedByClass[class]), duration)
 		latency.Merge(p.latencyByClass[class].Histogram)

@@ -82,17 +82,18 @@ type Report struct {
 
 // Phase holds the figures of the whole run or of one named timer.
 type Phase struct {
-	Operations                 OperationCounts      `json:"operations"`
-	LatencyMs                  Quantiles            `json:"latency_ms"`
-	LatencyMsByClass           map[string]Quantiles `json:"latency_ms_by_class"`
-	WorstClassP99Ms            float64              `json:"worst_class_p99_ms"`
-	ThroughputPerSecond        float64              `json:"throughput_per_second"`
-	ThroughputPerSecondByClass map[string]float64   `json:"throughput_per_second_by_class"`
-	GeneratorLagMs             Quantiles            `json:"generator_lag_ms"`
-	Bystander                  BystanderSummary     `json:"bystander"`
-	CellCPUCores               float64              `json:"cell_cpu_cores"`
-	Members                    []MemberUsage        `json:"members"`
-	Shards                     ShardSummary         `json:"shards"`
+	Operations                 OperationCounts             `json:"operations"`
+	LatencyMs                  Quantiles                   `json:"latency_ms"`
+	LatencyMsByClass           map[string]Quantiles        `json:"latency_ms_by_class"`
+	LatencyBreakdownMs         map[string]LatencyBreakdown `json:"latency_breakdown_ms"`
+	WorstClassP99Ms            float64                     `json:"worst_class_p99_ms"`
+	ThroughputPerSecond        float64                     `json:"throughput_per_second"`
+	ThroughputPerSecondByClass map[string]float64          `json:"throughput_per_second_by_class"`
+	GeneratorLagMs             Quantiles                   `json:"generator_lag_ms"`
+	Bystander                  BystanderSummary            `json:"bystander"`
+	CellCPUCores               float64                     `json:"cell_cpu_cores"`
+	Members                    []MemberUsage               `json:"members"`
+	Shards                     ShardSummary                `json:"shards"`
 }
 
 // BystanderSummary describes the operations of the tasks with bystander=true. The other figures include them too.

@@ -30,6 +30,7 @@ func formatNumber(value float64) string {
 func (r *Report) WriteSummary(output io.Writer) {
 	if r.LatencyMs.Count > 0 {
 		r.writeLatencyTable(output)
+		layOutBreakdown(r.LatencyBreakdownMs).writeText(output)
 	}
 	if len(r.Members) > 0 {
 		r.writeMemberTable(output)

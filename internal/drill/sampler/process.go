@@ -30,10 +30,6 @@ func (s *Sampler) measureProcess(processID int) history.Counters {
 		history.KernelTime:   int64(stat.STime) * tickMs,
 		history.CoreWaitTime: readCoreWaitTime(processID).Milliseconds(),
 	}
-	io, err := process.IO()
-	if err == nil {
-		current[history.DiskWrittenBytes] = int64(io.WriteBytes)
-	}
 	used, _ := s.measureIncrease("process "+strconv.Itoa(processID), current)
 	namespace := readNetworkNamespace(processID)
 	if namespace != "" && namespace != readNetworkNamespace(os.Getpid()) {

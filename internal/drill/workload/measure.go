@@ -16,6 +16,8 @@ type measurement struct {
 	class  history.Class
 	// started minus intended is the generator's scheduling lag.
 	intended, started time.Duration
+	// breakdown is nil unless the operation is sampled.
+	breakdown *breakdownMeter
 }
 
 func (r *taskRun) startMeasurement(w *worker, class history.Class, intended time.Duration) measurement {
@@ -49,7 +51,7 @@ func (m *measurement) record(outcome history.Outcome, completed time.Duration) {
 	}
 	host.history.Write(&history.Record{
 		Kind: history.KindMeasurement, Worker: m.worker.id, Class: m.class, Outcome: outcome,
-		Intended: m.intended, Sent: m.started, Completed: completed,
+		Intended: m.intended, Sent: m.started, Completed: completed, Breakdown: m.breakdown.finish(completed - m.intended),
 	})
 }
 
@@ -70,7 +72,7 @@ func (r *taskRun) handleFailure(w *worker, err error) {
 func (r *taskRun) measureOperation(w *worker, class history.Class, intended time.Duration, operation func(context.Context) error) error {
 	m := r.startMeasurement(w, class, intended)
 	w.gate.waitUntilResumed()
-	err := operation(w.loadContext)
+	err := operation(m.sampleOperation(w.loadContext))
 	m.finish(err)
 	return err
 }
@@ -79,7 +81,7 @@ func (r *taskRun) measureOperation(w *worker, class history.Class, intended time
 // grant. The wait depends on the holder and is not part of the acquire's latency.
 func (m *measurement) acquireLock(ctx context.Context, session Session, path string) (lock Lock, wasQueued bool, err error) {
 	m.worker.gate.waitUntilResumed()
-	lock, err = session.Acquire(ctx, path, func() {
+	lock, err = session.Acquire(m.sampleOperation(ctx), path, func() {
 		wasQueued = true
 		m.worker.isQueued.Store(true)
 		m.finish(nil)

@@ -208,6 +208,19 @@ func (s *Socket) ReadAcknowledgements() (acknowledgedBytes uint64, pendingBytes 
 	return info.Bytes_acked, s.QueuedBytes() + int(sendQueueBytes), time.Duration(info.Min_rtt) * time.Microsecond
 }
 
+// ReadInputAge returns the time since the kernel last received data, in its whole ticks, or 0 if that is unknown.
+func (s *Socket) ReadInputAge() time.Duration {
+	d, usesEpoll := s.driver.(*epollDriver)
+	if !usesEpoll || s.isClosed {
+		return 0
+	}
+	info, err := unix.GetsockoptTCPInfo(d.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 // close deregisters explicitly, because epoll keeps reporting a socket of which another process has a descriptor.
 func (d *epollDriver) close() {
 	delete(d.epoll.socketByDescriptor, int32(d.descriptor))

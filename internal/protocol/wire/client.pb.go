@@ -269,7 +269,7 @@ func (x Condition_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Kind.Descriptor instead.
 func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11, 0}
+	return file_client_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type FileOperation_Kind int32
@@ -318,7 +318,7 @@ func (x FileOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileOperation_Kind.Descriptor instead.
 func (FileOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13, 0}
+	return file_client_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Event_Type int32
@@ -406,7 +406,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51, 0}
+	return file_client_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Event_Cause int32
@@ -502,7 +502,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51, 1}
+	return file_client_proto_rawDescGZIP(), []int{52, 1}
 }
 
 type ChangeGroup_Action int32
@@ -579,7 +579,7 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53, 0}
+	return file_client_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type ShardAssignment_Action int32
@@ -638,7 +638,7 @@ func (x ShardAssignment_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardAssignment_Action.Descriptor instead.
 func (ShardAssignment_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63, 0}
+	return file_client_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type ListShards_Filter int32
@@ -687,7 +687,7 @@ func (x ListShards_Filter) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListShards_Filter.Descriptor instead.
 func (ListShards_Filter) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72, 0}
+	return file_client_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // A shard has the last of these states that applies.
@@ -743,7 +743,7 @@ func (x ShardOwner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardOwner_State.Descriptor instead.
 func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74, 0}
+	return file_client_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type Administer_Action int32
@@ -801,7 +801,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95, 0}
+	return file_client_proto_rawDescGZIP(), []int{96, 0}
 }
 
 type ClientHello struct {
@@ -855,6 +855,8 @@ type ServerHello struct {
 	// If set, the gateway closes the connection.
 	Error  *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	Credit *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The gateway accepts Request.report_timing.
+	ReportsTiming bool `protobuf:"varint,18,opt,name=reports_timing,json=reportsTiming,proto3" json:"reports_timing,omitempty"`
 	// Unset until the gateway has one.
 	MemberDirectory *MemberDirectory `protobuf:"bytes,70,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -917,6 +919,13 @@ func (x *ServerHello) GetCredit() *Credit {
 		return x.Credit
 	}
 	return nil
+}
+
+func (x *ServerHello) GetReportsTiming() bool {
+	if x != nil {
+		return x.ReportsTiming
+	}
+	return false
 }
 
 func (x *ServerHello) GetMemberDirectory() *MemberDirectory {
@@ -1256,6 +1265,8 @@ type Request struct {
 	SessionSecret []byte `protobuf:"bytes,16,opt,name=session_secret,json=sessionSecret,proto3" json:"session_secret,omitempty"`
 	// Transactions only. Copies of a request may differ in it.
 	FileGuard *FileGuard `protobuf:"bytes,90,opt,name=file_guard,json=fileGuard,proto3" json:"file_guard,omitempty"`
+	// Asks for Response.timing. Only for a connection with ServerHello.reports_timing. Copies may differ in it.
+	ReportTiming bool `protobuf:"varint,98,opt,name=report_timing,json=reportTiming,proto3" json:"report_timing,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Transaction
@@ -1365,6 +1376,13 @@ func (x *Request) GetFileGuard() *FileGuard {
 		return x.FileGuard
 	}
 	return nil
+}
+
+func (x *Request) GetReportTiming() bool {
+	if x != nil {
+		return x.ReportTiming
+	}
+	return false
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -2178,6 +2196,8 @@ type Response struct {
 	Credit *Credit `protobuf:"bytes,17,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Beside a GatewayStatus: replaces the directory of the ServerHello.
 	MemberDirectory *MemberDirectory `protobuf:"bytes,70,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
+	// With Request.report_timing, unless the request was invalid or stays open.
+	Timing *Timing `protobuf:"bytes,98,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Unset for operations that return nothing.
 	//
 	// Types that are valid to be assigned to Result:
@@ -2286,6 +2306,13 @@ func (x *Response) GetCredit() *Credit {
 func (x *Response) GetMemberDirectory() *MemberDirectory {
 	if x != nil {
 		return x.MemberDirectory
+	}
+	return nil
+}
+
+func (x *Response) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -2661,6 +2688,97 @@ func (*Response_Traffic) isResponse_Result() {}
 
 func (*Response_Quotas) isResponse_Result() {}
 
+// Timing divides the time that a request spent in its gateway into consecutive parts, all measured on that machine.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the kernel's receive buffer, since the connection's latest data, in whole ticks of the kernel.
+	SocketUs uint32 `protobuf:"varint,1,opt,name=socket_us,json=socketUs,proto3" json:"socket_us,omitempty"`
+	// From there to the encoding of the response, without the four parts below.
+	QueueUs uint32 `protobuf:"varint,2,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	// Before the gateway last sent the request: without a primary, or waiting for earlier copies.
+	FailoverUs uint32 `protobuf:"varint,3,opt,name=failover_us,json=failoverUs,proto3" json:"failover_us,omitempty"`
+	// From then until the gateway knew of the commit or had a confirmed read index, without sync_us.
+	QuorumUs uint32 `protobuf:"varint,4,opt,name=quorum_us,json=quorumUs,proto3" json:"quorum_us,omitempty"`
+	// The part of that wait in which the gateway's own replica wrote and synced the entry.
+	SyncUs uint32 `protobuf:"varint,5,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// From then until the local state had applied the index, and another member had confirmed its checksum.
+	ApplyUs       uint32 `protobuf:"varint,6,opt,name=apply_us,json=applyUs,proto3" json:"apply_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_client_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Timing) GetSocketUs() uint32 {
+	if x != nil {
+		return x.SocketUs
+	}
+	return 0
+}
+
+func (x *Timing) GetQueueUs() uint32 {
+	if x != nil {
+		return x.QueueUs
+	}
+	return 0
+}
+
+func (x *Timing) GetFailoverUs() uint32 {
+	if x != nil {
+		return x.FailoverUs
+	}
+	return 0
+}
+
+func (x *Timing) GetQuorumUs() uint32 {
+	if x != nil {
+		return x.QuorumUs
+	}
+	return 0
+}
+
+func (x *Timing) GetSyncUs() uint32 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Timing) GetApplyUs() uint32 {
+	if x != nil {
+		return x.ApplyUs
+	}
+	return 0
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=lockcell.v1.Code" json:"code,omitempty"`
@@ -2673,7 +2791,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2803,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2816,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() Code {
@@ -2734,7 +2852,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2864,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2877,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transaction) GetConditions() []*Condition {
@@ -2787,7 +2905,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2917,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2930,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetKind() Condition_Kind {
@@ -2858,7 +2976,7 @@ type FileGuard struct {
 
 func (x *FileGuard) Reset() {
 	*x = FileGuard{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2988,7 @@ func (x *FileGuard) String() string {
 func (*FileGuard) ProtoMessage() {}
 
 func (x *FileGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3001,7 @@ func (x *FileGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileGuard.ProtoReflect.Descriptor instead.
 func (*FileGuard) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileGuard) GetPath() string {
@@ -2943,7 +3061,7 @@ type FileOperation struct {
 
 func (x *FileOperation) Reset() {
 	*x = FileOperation{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3073,7 @@ func (x *FileOperation) String() string {
 func (*FileOperation) ProtoMessage() {}
 
 func (x *FileOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3086,7 @@ func (x *FileOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileOperation.ProtoReflect.Descriptor instead.
 func (*FileOperation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileOperation) GetKind() FileOperation_Kind {
@@ -3016,7 +3134,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3146,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3159,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionResult) GetFiles() []*FileInfo {
@@ -3065,7 +3183,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3195,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3208,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileInfo) GetSize() uint64 {
@@ -3140,7 +3258,7 @@ type GetFile struct {
 
 func (x *GetFile) Reset() {
 	*x = GetFile{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3270,7 @@ func (x *GetFile) String() string {
 func (*GetFile) ProtoMessage() {}
 
 func (x *GetFile) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3283,7 @@ func (x *GetFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFile.ProtoReflect.Descriptor instead.
 func (*GetFile) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetFile) GetPath() string {
@@ -3200,7 +3318,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3330,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3343,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *File) GetInfo() *FileInfo {
@@ -3259,7 +3377,7 @@ type GetFiles struct {
 
 func (x *GetFiles) Reset() {
 	*x = GetFiles{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3389,7 @@ func (x *GetFiles) String() string {
 func (*GetFiles) ProtoMessage() {}
 
 func (x *GetFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3402,7 @@ func (x *GetFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFiles.ProtoReflect.Descriptor instead.
 func (*GetFiles) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetFiles) GetPaths() []string {
@@ -3304,7 +3422,7 @@ type FileList struct {
 
 func (x *FileList) Reset() {
 	*x = FileList{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3434,7 @@ func (x *FileList) String() string {
 func (*FileList) ProtoMessage() {}
 
 func (x *FileList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3447,7 @@ func (x *FileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileList.ProtoReflect.Descriptor instead.
 func (*FileList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FileList) GetFiles() []*FileEntry {
@@ -3350,7 +3468,7 @@ type FileEntry struct {
 
 func (x *FileEntry) Reset() {
 	*x = FileEntry{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3480,7 @@ func (x *FileEntry) String() string {
 func (*FileEntry) ProtoMessage() {}
 
 func (x *FileEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3493,7 @@ func (x *FileEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEntry.ProtoReflect.Descriptor instead.
 func (*FileEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FileEntry) GetPath() string {
@@ -3411,7 +3529,7 @@ type ReadTree struct {
 
 func (x *ReadTree) Reset() {
 	*x = ReadTree{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3541,7 @@ func (x *ReadTree) String() string {
 func (*ReadTree) ProtoMessage() {}
 
 func (x *ReadTree) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3554,7 @@ func (x *ReadTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTree.ProtoReflect.Descriptor instead.
 func (*ReadTree) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadTree) GetPath() string {
@@ -3466,7 +3584,7 @@ type TreeUpdate struct {
 
 func (x *TreeUpdate) Reset() {
 	*x = TreeUpdate{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3596,7 @@ func (x *TreeUpdate) String() string {
 func (*TreeUpdate) ProtoMessage() {}
 
 func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3609,7 @@ func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeUpdate.ProtoReflect.Descriptor instead.
 func (*TreeUpdate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TreeUpdate) GetClearsCopy() bool {
@@ -3530,7 +3648,7 @@ type TreeCursor struct {
 
 func (x *TreeCursor) Reset() {
 	*x = TreeCursor{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3660,7 @@ func (x *TreeCursor) String() string {
 func (*TreeCursor) ProtoMessage() {}
 
 func (x *TreeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3673,7 @@ func (x *TreeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeCursor.ProtoReflect.Descriptor instead.
 func (*TreeCursor) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TreeCursor) GetRevision() uint64 {
@@ -3592,7 +3710,7 @@ type ListDirectory struct {
 
 func (x *ListDirectory) Reset() {
 	*x = ListDirectory{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3722,7 @@ func (x *ListDirectory) String() string {
 func (*ListDirectory) ProtoMessage() {}
 
 func (x *ListDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3735,7 @@ func (x *ListDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectory.ProtoReflect.Descriptor instead.
 func (*ListDirectory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListDirectory) GetPath() string {
@@ -3658,7 +3776,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3788,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3801,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Directory) GetEntries() []*DirectoryEntry {
@@ -3711,7 +3829,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3841,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3854,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -3772,7 +3890,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3902,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3915,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -3836,7 +3954,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3966,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3979,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -3899,7 +4017,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4029,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4042,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -3957,7 +4075,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4087,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4100,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -4001,7 +4119,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4131,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4144,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -4045,7 +4163,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4175,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4188,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -4090,7 +4208,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4220,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4233,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -4154,7 +4272,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4284,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4297,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -4283,7 +4401,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4413,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4426,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -4341,7 +4459,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4471,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4484,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Acquire) GetPath() string {
@@ -4421,7 +4539,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4551,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4564,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -4468,7 +4586,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4598,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4611,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -4521,7 +4639,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4651,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4664,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Release) GetPath() string {
@@ -4590,7 +4708,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4720,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4733,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -4662,7 +4780,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4792,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4805,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLock) GetPath() string {
@@ -4708,7 +4826,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4838,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4851,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -4764,7 +4882,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4776,7 +4894,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4789,7 +4907,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -4842,7 +4960,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +4972,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +4985,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -4923,7 +5041,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +5053,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5066,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -4982,7 +5100,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5112,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5125,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -5035,7 +5153,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5165,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5178,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -5094,7 +5212,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5224,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5237,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -5155,7 +5273,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5285,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5298,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Watch) GetPath() string {
@@ -5234,7 +5352,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5364,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5377,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -5311,7 +5429,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5323,7 +5441,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5336,7 +5454,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -5437,7 +5555,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5567,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5580,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GroupSettings) GetShardCount() uint32 {
@@ -5530,7 +5648,7 @@ type ChangeGroup struct {
 
 func (x *ChangeGroup) Reset() {
 	*x = ChangeGroup{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5660,7 @@ func (x *ChangeGroup) String() string {
 func (*ChangeGroup) ProtoMessage() {}
 
 func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5673,7 @@ func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
 func (*ChangeGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ChangeGroup) GetAction() ChangeGroup_Action {
@@ -5618,7 +5736,7 @@ type ShardCost struct {
 
 func (x *ShardCost) Reset() {
 	*x = ShardCost{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5748,7 @@ func (x *ShardCost) String() string {
 func (*ShardCost) ProtoMessage() {}
 
 func (x *ShardCost) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5761,7 @@ func (x *ShardCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCost.ProtoReflect.Descriptor instead.
 func (*ShardCost) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShardCost) GetIndex() uint32 {
@@ -5687,7 +5805,7 @@ type JoinGroup struct {
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5699,7 +5817,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5712,7 +5830,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -5790,7 +5908,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5802,7 +5920,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5815,7 +5933,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -5845,7 +5963,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5857,7 +5975,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5870,7 +5988,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -5905,7 +6023,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5917,7 +6035,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5930,7 +6048,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -5974,7 +6092,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5986,7 +6104,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5999,7 +6117,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -6050,7 +6168,7 @@ type ReportPreparations struct {
 
 func (x *ReportPreparations) Reset() {
 	*x = ReportPreparations{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6062,7 +6180,7 @@ func (x *ReportPreparations) String() string {
 func (*ReportPreparations) ProtoMessage() {}
 
 func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6075,7 +6193,7 @@ func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPreparations.ProtoReflect.Descriptor instead.
 func (*ReportPreparations) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReportPreparations) GetPath() string {
@@ -6111,7 +6229,7 @@ type ShardPreparation struct {
 
 func (x *ShardPreparation) Reset() {
 	*x = ShardPreparation{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6123,7 +6241,7 @@ func (x *ShardPreparation) String() string {
 func (*ShardPreparation) ProtoMessage() {}
 
 func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6136,7 +6254,7 @@ func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPreparation.ProtoReflect.Descriptor instead.
 func (*ShardPreparation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShardPreparation) GetIndex() uint32 {
@@ -6174,7 +6292,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6186,7 +6304,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6199,7 +6317,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -6236,7 +6354,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6248,7 +6366,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6261,7 +6379,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -6312,7 +6430,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6324,7 +6442,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6337,7 +6455,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -6379,7 +6497,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6509,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6522,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -6438,7 +6556,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6450,7 +6568,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6463,7 +6581,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -6504,7 +6622,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +6634,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6529,7 +6647,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -6649,7 +6767,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6661,7 +6779,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6674,7 +6792,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -6713,7 +6831,7 @@ type GroupDetail struct {
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6725,7 +6843,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6738,7 +6856,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -6793,7 +6911,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6805,7 +6923,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6818,7 +6936,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -6861,7 +6979,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6873,7 +6991,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6886,7 +7004,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -7028,7 +7146,7 @@ type ListShards struct {
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7040,7 +7158,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7053,7 +7171,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListShards) GetPath() string {
@@ -7095,7 +7213,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7107,7 +7225,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7120,7 +7238,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -7166,7 +7284,7 @@ type ShardOwner struct {
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7178,7 +7296,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7191,7 +7309,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -7289,7 +7407,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7301,7 +7419,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7314,7 +7432,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -7344,7 +7462,7 @@ type WorkerShards struct {
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +7474,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7487,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -7415,7 +7533,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7427,7 +7545,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7440,7 +7558,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -7453,7 +7571,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7465,7 +7583,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7478,7 +7596,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -7501,7 +7619,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7513,7 +7631,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7526,7 +7644,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -7547,7 +7665,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7559,7 +7677,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7572,7 +7690,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AclRule) GetPath() string {
@@ -7606,7 +7724,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7618,7 +7736,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7631,7 +7749,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -7649,7 +7767,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7661,7 +7779,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7674,7 +7792,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 type AclList struct {
@@ -7686,7 +7804,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7698,7 +7816,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7711,7 +7829,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -7733,7 +7851,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7745,7 +7863,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7758,7 +7876,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -7799,7 +7917,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7811,7 +7929,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7824,7 +7942,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -7849,7 +7967,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7861,7 +7979,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7874,7 +7992,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -7922,7 +8040,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7934,7 +8052,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7947,7 +8065,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 type QuotaList struct {
@@ -7961,7 +8079,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7973,7 +8091,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7986,7 +8104,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -8025,7 +8143,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8037,7 +8155,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8050,7 +8168,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Quota) GetPath() string {
@@ -8140,7 +8258,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8152,7 +8270,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8165,7 +8283,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -8191,7 +8309,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8203,7 +8321,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8216,7 +8334,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -8269,7 +8387,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8281,7 +8399,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8294,7 +8412,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 type InitializeCell struct {
@@ -8308,7 +8426,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8320,7 +8438,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8333,7 +8451,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -8355,7 +8473,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8367,7 +8485,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8380,7 +8498,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -8406,7 +8524,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8418,7 +8536,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8431,7 +8549,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -8482,7 +8600,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8494,7 +8612,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8507,7 +8625,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -8548,7 +8666,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8560,7 +8678,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8573,7 +8691,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -8646,7 +8764,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8658,7 +8776,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8671,7 +8789,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -8725,7 +8843,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8737,7 +8855,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8750,7 +8868,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{99}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 type BackupChunk struct {
@@ -8764,7 +8882,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8776,7 +8894,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8789,7 +8907,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{100}
+	return file_client_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -8844,7 +8962,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8856,7 +8974,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8869,7 +8987,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{101}
+	return file_client_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -9006,7 +9124,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9018,7 +9136,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9031,7 +9149,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{102}
+	return file_client_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -9087,7 +9205,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9099,7 +9217,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9112,7 +9230,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{103}
+	return file_client_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -9213,7 +9331,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9225,7 +9343,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9238,7 +9356,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{104}
+	return file_client_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -9282,12 +9400,13 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\vlockcell.v1\"8\n" +
 	"\vClientHello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\x8c\x02\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\xb3\x02\n" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
-	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12G\n" +
+	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12%\n" +
+	"\x0ereports_timing\x18\x12 \x01(\bR\rreportsTiming\x12G\n" +
 	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\"\x94\x01\n" +
 	"\x0fMemberDirectory\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
@@ -9312,13 +9431,14 @@ const file_client_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05stale\x18\a \x01(\bR\x05stale\x12\x1b\n" +
 	"\talias_ids\x18\b \x03(\x06R\baliasIds\x12!\n" +
-	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xa9\x17\n" +
+	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xce\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
 	"\x0esession_secret\x18\x10 \x01(\fR\rsessionSecret\x125\n" +
 	"\n" +
-	"file_guard\x18Z \x01(\v2\x16.lockcell.v1.FileGuardR\tfileGuard\x12<\n" +
+	"file_guard\x18Z \x01(\v2\x16.lockcell.v1.FileGuardR\tfileGuard\x12#\n" +
+	"\rreport_timing\x18b \x01(\bR\freportTiming\x12<\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.lockcell.v1.TransactionH\x00R\vtransaction\x120\n" +
 	"\aacquire\x18\x04 \x01(\v2\x14.lockcell.v1.AcquireH\x00R\aacquire\x120\n" +
 	"\arelease\x18\x05 \x01(\v2\x14.lockcell.v1.ReleaseH\x00R\arelease\x12C\n" +
@@ -9388,7 +9508,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x9b\f\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xc8\f\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -9396,7 +9516,8 @@ const file_client_proto_rawDesc = "" +
 	"\fdeduplicated\x18\x04 \x01(\bR\fdeduplicated\x12)\n" +
 	"\x10removal_deferred\x18\x10 \x01(\bR\x0fremovalDeferred\x12+\n" +
 	"\x06credit\x18\x11 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12G\n" +
-	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\x12B\n" +
+	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\x12+\n" +
+	"\x06timing\x18b \x01(\v2\x13.lockcell.v1.TimingR\x06timing\x12B\n" +
 	"\vtransaction\x18\x05 \x01(\v2\x1e.lockcell.v1.TransactionResultH\x00R\vtransaction\x126\n" +
 	"\aacquire\x18\x06 \x01(\v2\x1a.lockcell.v1.AcquireResultH\x00R\aacquire\x120\n" +
 	"\x05renew\x18\a \x01(\v2\x18.lockcell.v1.RenewResultH\x00R\x05renew\x124\n" +
@@ -9422,7 +9543,15 @@ const file_client_proto_rawDesc = "" +
 	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShards\x120\n" +
 	"\atraffic\x18< \x01(\v2\x14.lockcell.v1.TrafficH\x00R\atraffic\x120\n" +
 	"\x06quotas\x18= \x01(\v2\x16.lockcell.v1.QuotaListH\x00R\x06quotasB\b\n" +
-	"\x06result\"f\n" +
+	"\x06result\"\xb2\x01\n" +
+	"\x06Timing\x12\x1b\n" +
+	"\tsocket_us\x18\x01 \x01(\rR\bsocketUs\x12\x19\n" +
+	"\bqueue_us\x18\x02 \x01(\rR\aqueueUs\x12\x1f\n" +
+	"\vfailover_us\x18\x03 \x01(\rR\n" +
+	"failoverUs\x12\x1b\n" +
+	"\tquorum_us\x18\x04 \x01(\rR\bquorumUs\x12\x17\n" +
+	"\async_us\x18\x05 \x01(\rR\x06syncUs\x12\x19\n" +
+	"\bapply_us\x18\x06 \x01(\rR\aapplyUs\"f\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -10132,7 +10261,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                   // 0: lockcell.v1.Code
 	(LockMode)(0),               // 1: lockcell.v1.LockMode
@@ -10155,254 +10284,256 @@ var file_client_proto_goTypes = []any{
 	(*Request)(nil),             // 18: lockcell.v1.Request
 	(*RequestId)(nil),           // 19: lockcell.v1.RequestId
 	(*Response)(nil),            // 20: lockcell.v1.Response
-	(*Error)(nil),               // 21: lockcell.v1.Error
-	(*Transaction)(nil),         // 22: lockcell.v1.Transaction
-	(*Condition)(nil),           // 23: lockcell.v1.Condition
-	(*FileGuard)(nil),           // 24: lockcell.v1.FileGuard
-	(*FileOperation)(nil),       // 25: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),   // 26: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),            // 27: lockcell.v1.FileInfo
-	(*GetFile)(nil),             // 28: lockcell.v1.GetFile
-	(*File)(nil),                // 29: lockcell.v1.File
-	(*GetFiles)(nil),            // 30: lockcell.v1.GetFiles
-	(*FileList)(nil),            // 31: lockcell.v1.FileList
-	(*FileEntry)(nil),           // 32: lockcell.v1.FileEntry
-	(*ReadTree)(nil),            // 33: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),          // 34: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),          // 35: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),       // 36: lockcell.v1.ListDirectory
-	(*Directory)(nil),           // 37: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),      // 38: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),       // 39: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),       // 40: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),         // 41: lockcell.v1.RenewResult
-	(*CloseSession)(nil),        // 42: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),       // 43: lockcell.v1.RevokeSession
-	(*GetSession)(nil),          // 44: lockcell.v1.GetSession
-	(*ListSessions)(nil),        // 45: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),         // 46: lockcell.v1.SessionInfo
-	(*SessionList)(nil),         // 47: lockcell.v1.SessionList
-	(*Acquire)(nil),             // 48: lockcell.v1.Acquire
-	(*AcquireResult)(nil),       // 49: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),            // 50: lockcell.v1.WaitLock
-	(*Release)(nil),             // 51: lockcell.v1.Release
-	(*CancelAcquire)(nil),       // 52: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),             // 53: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),      // 54: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),            // 55: lockcell.v1.LockInfo
-	(*LockClaim)(nil),           // 56: lockcell.v1.LockClaim
-	(*ListLocks)(nil),           // 57: lockcell.v1.ListLocks
-	(*LockList)(nil),            // 58: lockcell.v1.LockList
-	(*GetLockHistory)(nil),      // 59: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),         // 60: lockcell.v1.LockHistory
-	(*Watch)(nil),               // 61: lockcell.v1.Watch
-	(*WatchBatch)(nil),          // 62: lockcell.v1.WatchBatch
-	(*Event)(nil),               // 63: lockcell.v1.Event
-	(*GroupSettings)(nil),       // 64: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),         // 65: lockcell.v1.ChangeGroup
-	(*ShardCost)(nil),           // 66: lockcell.v1.ShardCost
-	(*JoinGroup)(nil),           // 67: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),          // 68: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),       // 69: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),          // 70: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil),  // 71: lockcell.v1.ReportShardFailure
-	(*ReportPreparations)(nil),  // 72: lockcell.v1.ReportPreparations
-	(*ShardPreparation)(nil),    // 73: lockcell.v1.ShardPreparation
-	(*AssignShards)(nil),        // 74: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),     // 75: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),          // 76: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),          // 77: lockcell.v1.ListGroups
-	(*GroupList)(nil),           // 78: lockcell.v1.GroupList
-	(*GroupInfo)(nil),           // 79: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),            // 80: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),         // 81: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),            // 82: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),          // 83: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),          // 84: lockcell.v1.ListShards
-	(*ShardList)(nil),           // 85: lockcell.v1.ShardList
-	(*ShardOwner)(nil),          // 86: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),     // 87: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),        // 88: lockcell.v1.WorkerShards
-	(*Ping)(nil),                // 89: lockcell.v1.Ping
-	(*CancelCall)(nil),          // 90: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),       // 91: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),             // 92: lockcell.v1.AclRule
-	(*SetAcl)(nil),              // 93: lockcell.v1.SetAcl
-	(*ListAcls)(nil),            // 94: lockcell.v1.ListAcls
-	(*AclList)(nil),             // 95: lockcell.v1.AclList
-	(*Limits)(nil),              // 96: lockcell.v1.Limits
-	(*SetLimits)(nil),           // 97: lockcell.v1.SetLimits
-	(*SetQuota)(nil),            // 98: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),          // 99: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),           // 100: lockcell.v1.QuotaList
-	(*Quota)(nil),               // 101: lockcell.v1.Quota
-	(*GetUsage)(nil),            // 102: lockcell.v1.GetUsage
-	(*Usage)(nil),               // 103: lockcell.v1.Usage
-	(*GetStatus)(nil),           // 104: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),      // 105: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),         // 106: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),          // 107: lockcell.v1.Administer
-	(*GetTraffic)(nil),          // 108: lockcell.v1.GetTraffic
-	(*Traffic)(nil),             // 109: lockcell.v1.Traffic
-	(*TrafficRow)(nil),          // 110: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),          // 111: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),         // 112: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),       // 113: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),     // 114: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),        // 115: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),      // 116: lockcell.v1.ElectionTiming
+	(*Timing)(nil),              // 21: lockcell.v1.Timing
+	(*Error)(nil),               // 22: lockcell.v1.Error
+	(*Transaction)(nil),         // 23: lockcell.v1.Transaction
+	(*Condition)(nil),           // 24: lockcell.v1.Condition
+	(*FileGuard)(nil),           // 25: lockcell.v1.FileGuard
+	(*FileOperation)(nil),       // 26: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),   // 27: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),            // 28: lockcell.v1.FileInfo
+	(*GetFile)(nil),             // 29: lockcell.v1.GetFile
+	(*File)(nil),                // 30: lockcell.v1.File
+	(*GetFiles)(nil),            // 31: lockcell.v1.GetFiles
+	(*FileList)(nil),            // 32: lockcell.v1.FileList
+	(*FileEntry)(nil),           // 33: lockcell.v1.FileEntry
+	(*ReadTree)(nil),            // 34: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),          // 35: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),          // 36: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),       // 37: lockcell.v1.ListDirectory
+	(*Directory)(nil),           // 38: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),      // 39: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),       // 40: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),       // 41: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),         // 42: lockcell.v1.RenewResult
+	(*CloseSession)(nil),        // 43: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),       // 44: lockcell.v1.RevokeSession
+	(*GetSession)(nil),          // 45: lockcell.v1.GetSession
+	(*ListSessions)(nil),        // 46: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),         // 47: lockcell.v1.SessionInfo
+	(*SessionList)(nil),         // 48: lockcell.v1.SessionList
+	(*Acquire)(nil),             // 49: lockcell.v1.Acquire
+	(*AcquireResult)(nil),       // 50: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),            // 51: lockcell.v1.WaitLock
+	(*Release)(nil),             // 52: lockcell.v1.Release
+	(*CancelAcquire)(nil),       // 53: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),             // 54: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),      // 55: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),            // 56: lockcell.v1.LockInfo
+	(*LockClaim)(nil),           // 57: lockcell.v1.LockClaim
+	(*ListLocks)(nil),           // 58: lockcell.v1.ListLocks
+	(*LockList)(nil),            // 59: lockcell.v1.LockList
+	(*GetLockHistory)(nil),      // 60: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),         // 61: lockcell.v1.LockHistory
+	(*Watch)(nil),               // 62: lockcell.v1.Watch
+	(*WatchBatch)(nil),          // 63: lockcell.v1.WatchBatch
+	(*Event)(nil),               // 64: lockcell.v1.Event
+	(*GroupSettings)(nil),       // 65: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),         // 66: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),           // 67: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),           // 68: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),          // 69: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),       // 70: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),          // 71: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),  // 72: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),  // 73: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),    // 74: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),        // 75: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),     // 76: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),          // 77: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),          // 78: lockcell.v1.ListGroups
+	(*GroupList)(nil),           // 79: lockcell.v1.GroupList
+	(*GroupInfo)(nil),           // 80: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),            // 81: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),         // 82: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),            // 83: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),          // 84: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),          // 85: lockcell.v1.ListShards
+	(*ShardList)(nil),           // 86: lockcell.v1.ShardList
+	(*ShardOwner)(nil),          // 87: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),     // 88: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),        // 89: lockcell.v1.WorkerShards
+	(*Ping)(nil),                // 90: lockcell.v1.Ping
+	(*CancelCall)(nil),          // 91: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),       // 92: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),             // 93: lockcell.v1.AclRule
+	(*SetAcl)(nil),              // 94: lockcell.v1.SetAcl
+	(*ListAcls)(nil),            // 95: lockcell.v1.ListAcls
+	(*AclList)(nil),             // 96: lockcell.v1.AclList
+	(*Limits)(nil),              // 97: lockcell.v1.Limits
+	(*SetLimits)(nil),           // 98: lockcell.v1.SetLimits
+	(*SetQuota)(nil),            // 99: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),          // 100: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),           // 101: lockcell.v1.QuotaList
+	(*Quota)(nil),               // 102: lockcell.v1.Quota
+	(*GetUsage)(nil),            // 103: lockcell.v1.GetUsage
+	(*Usage)(nil),               // 104: lockcell.v1.Usage
+	(*GetStatus)(nil),           // 105: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),      // 106: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),         // 107: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),          // 108: lockcell.v1.Administer
+	(*GetTraffic)(nil),          // 109: lockcell.v1.GetTraffic
+	(*Traffic)(nil),             // 110: lockcell.v1.Traffic
+	(*TrafficRow)(nil),          // 111: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),          // 112: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),         // 113: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),       // 114: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),     // 115: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),        // 116: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),      // 117: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	21,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	22,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
 	16,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
 	14,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
 	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
 	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	24,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
-	22,  // 7: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	48,  // 8: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	51,  // 9: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	40,  // 10: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	52,  // 11: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	39,  // 12: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	42,  // 13: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	43,  // 14: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	93,  // 15: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	97,  // 16: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	65,  // 17: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	67,  // 18: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	68,  // 19: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	69,  // 20: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	71,  // 21: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	74,  // 22: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	72,  // 23: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
-	98,  // 24: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	28,  // 25: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	36,  // 26: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	53,  // 27: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	54,  // 28: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	57,  // 29: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	59,  // 30: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	45,  // 31: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	44,  // 32: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	94,  // 33: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	102, // 34: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	30,  // 35: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	33,  // 36: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	77,  // 37: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	80,  // 38: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	84,  // 39: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	87,  // 40: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	99,  // 41: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	50,  // 42: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	61,  // 43: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	89,  // 44: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	90,  // 45: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	104, // 46: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	91,  // 47: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	105, // 48: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	107, // 49: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	111, // 50: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	106, // 51: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	108, // 52: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	21,  // 53: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	25,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
+	23,  // 7: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	49,  // 8: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	52,  // 9: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	41,  // 10: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	53,  // 11: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	40,  // 12: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	43,  // 13: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	44,  // 14: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	94,  // 15: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	98,  // 16: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	66,  // 17: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	68,  // 18: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	69,  // 19: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	70,  // 20: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	72,  // 21: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	75,  // 22: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	73,  // 23: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	99,  // 24: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	29,  // 25: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	37,  // 26: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	54,  // 27: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	55,  // 28: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	58,  // 29: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	60,  // 30: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	46,  // 31: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	45,  // 32: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	95,  // 33: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	103, // 34: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	31,  // 35: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	34,  // 36: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	78,  // 37: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	81,  // 38: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	85,  // 39: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	88,  // 40: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	100, // 41: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	51,  // 42: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	62,  // 43: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	90,  // 44: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	91,  // 45: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	105, // 46: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	92,  // 47: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	106, // 48: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	108, // 49: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	112, // 50: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	107, // 51: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	109, // 52: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	22,  // 53: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
 	16,  // 54: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
 	14,  // 55: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	26,  // 56: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	49,  // 57: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	41,  // 58: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	46,  // 59: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	29,  // 60: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	37,  // 61: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	55,  // 62: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	62,  // 63: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	17,  // 64: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	58,  // 65: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	60,  // 66: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	47,  // 67: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	95,  // 68: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	103, // 69: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	113, // 70: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	112, // 71: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	31,  // 72: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	34,  // 73: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	78,  // 74: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	81,  // 75: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	85,  // 76: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	88,  // 77: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	109, // 78: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	100, // 79: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 80: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	23,  // 81: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	25,  // 82: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 83: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 84: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	27,  // 85: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	27,  // 86: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	32,  // 87: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	27,  // 88: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	35,  // 89: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	32,  // 90: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	35,  // 91: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	38,  // 92: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	27,  // 93: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	46,  // 94: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 95: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	19,  // 96: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	19,  // 97: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
-	56,  // 98: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	56,  // 99: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 100: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	55,  // 101: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	63,  // 102: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	63,  // 103: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	34,  // 104: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 105: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 106: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 107: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	76,  // 108: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 109: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	64,  // 110: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	66,  // 111: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	64,  // 112: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	70,  // 113: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	73,  // 114: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	75,  // 115: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 116: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 117: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	79,  // 118: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	64,  // 119: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	79,  // 120: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	83,  // 121: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	82,  // 122: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 123: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	86,  // 124: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 125: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 126: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	70,  // 127: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	73,  // 128: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	92,  // 129: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	92,  // 130: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	96,  // 131: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	101, // 132: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	96,  // 133: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 134: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	110, // 135: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	110, // 136: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	110, // 137: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	110, // 138: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	110, // 139: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	110, // 140: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	115, // 141: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	116, // 142: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	114, // 143: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 144: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	145, // [145:145] is the sub-list for method output_type
-	145, // [145:145] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	21,  // 56: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
+	27,  // 57: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	50,  // 58: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	42,  // 59: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	47,  // 60: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	30,  // 61: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	38,  // 62: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	56,  // 63: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	63,  // 64: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	17,  // 65: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	59,  // 66: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	61,  // 67: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	48,  // 68: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	96,  // 69: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	104, // 70: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	114, // 71: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	113, // 72: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	32,  // 73: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	35,  // 74: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	79,  // 75: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	82,  // 76: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	86,  // 77: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	89,  // 78: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	110, // 79: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	101, // 80: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 81: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	24,  // 82: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	26,  // 83: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 84: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 85: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	28,  // 86: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	28,  // 87: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	33,  // 88: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	28,  // 89: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	36,  // 90: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	33,  // 91: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	36,  // 92: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	39,  // 93: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	28,  // 94: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	47,  // 95: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 96: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	19,  // 97: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	19,  // 98: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	57,  // 99: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	57,  // 100: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 101: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	56,  // 102: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	64,  // 103: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	64,  // 104: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	35,  // 105: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 106: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 107: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 108: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	77,  // 109: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 110: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	65,  // 111: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	67,  // 112: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	65,  // 113: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	71,  // 114: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	74,  // 115: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	76,  // 116: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 117: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 118: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	80,  // 119: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	65,  // 120: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	80,  // 121: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	84,  // 122: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	83,  // 123: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 124: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	87,  // 125: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 126: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 127: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	71,  // 128: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	74,  // 129: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	93,  // 130: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	93,  // 131: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	97,  // 132: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	102, // 133: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	97,  // 134: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 135: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	111, // 136: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	111, // 137: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	111, // 138: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	111, // 139: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	111, // 140: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	111, // 141: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	116, // 142: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	117, // 143: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	115, // 144: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 145: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -10484,15 +10615,15 @@ func file_client_proto_init() {
 		(*Response_Traffic)(nil),
 		(*Response_Quotas)(nil),
 	}
-	file_client_proto_msgTypes[52].OneofWrappers = []any{}
-	file_client_proto_msgTypes[86].OneofWrappers = []any{}
+	file_client_proto_msgTypes[53].OneofWrappers = []any{}
+	file_client_proto_msgTypes[87].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   105,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
+	"github.com/rookline/lockcell/internal/server/latency"
 	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Observe func(operation string, code wire.Code, duration time.Duration)
 	// ObserveQueueDelay is called in each round with requests, with the time for which the first has waited for it.
 	ObserveQueueDelay func(time.Duration)
+	// Entries has the times of the replica's latest log entries.
+	Entries *latency.EntryLog
 	// Audit records administrative changes and denied requests.
 	Audit *audit.Log
 	// Traffic counts the requests and responses.
@@ -51,6 +54,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Traffic = cmp.Or(c.Traffic, new(traffic.Recorder))
+	if c.Entries == nil {
+		c.Entries = new(latency.EntryLog)
+	}
 	supported := descriptors.GetBudget().ConnectionCount
 	if c.MaxConnections > supported {
 		c.Logger.Warn("connection limit lowered to fit the descriptor limit", "configured", c.MaxConnections, "effective", supported)

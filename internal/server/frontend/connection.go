@@ -84,6 +84,9 @@ func (c *connection) handleFrame(frame []byte) {
 		err = c.userDenial
 	} else if err = checkRequest(request, c.client.Caller); err == nil {
 		call := l.service.newCall(&c.client, request, l.now)
+		if call.Timeline != nil {
+			call.ArrivedAt, call.Timeline.SocketWait = l.service.readClock(), c.socket.ReadInputAge()
+		}
 		c.batch.AddRequest(call)
 		l.addInput(input{request: call}, true)
 		return
@@ -107,6 +110,9 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	}
 	if reply.Response.GetBackup() != nil {
 		c.idleDuration = 0 // The client of a backup sends nothing, and gets a chunk only after it has read earlier ones.
+	}
+	if s := c.loop.service; reply.Timeline != nil {
+		reply.Response.Timing = s.config.Entries.SplitLatency(reply.Timeline, s.readClock()-reply.ArrivedAt)
 	}
 	c.socket.Append(reply.Response)
 	c.chargedBytes += reply.ChargedBytes
