@@ -87,7 +87,7 @@ var saturationRules = []saturationRule{
 	}, describeLink},
 	{
 		ResourceCPU,
-		func(u *Usage, _ float64) bool { return u.WaitingCores >= max(2*u.GetBusyCores(), 0.5) },
+		func(u *Usage, _ float64) bool { return u.WaitingCores >= max(4*u.GetBusyCores(), 1) },
 		describeCPU,
 	},
 }
