@@ -34,10 +34,11 @@ func (r *round) rebalance() {
 	}
 }
 
-// newDonorHeap returns copies of the workers, because a worker can be in both heaps, and its load changes in only one role.
+// newDonorHeap returns copies of the workers, because a worker can be in both heaps, and its load changes in only one
+// role.
 func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
 	for _, index := range r.flaggedIndexes {
-		if s := &r.shards[index]; r.hasFailed(s) && !r.isDecided[index] && !s.HasExternalClaim {
+		if s := r.getShard(index); r.hasFailed(s) && !r.isDecided[index] && !s.HasExternalClaim {
 			r.findWorker(s.Owner).hasFailedShard = true
 		}
 	}
@@ -60,7 +61,8 @@ func (r *round) balance(donors, receivers *workerHeap) {
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
 			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !r.needsProvenReceiver(s)) &&
 				(!receiver.HasFailedOnlyToPrepare || !slices.Contains(s.Failure.Suspects[:], receiver.SessionID))
-			// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker that may be bad.
+			// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker
+			// that may be bad.
 			canGive := !donor.hasFailedShard || r.hasFailed(s)
 			return canGive && canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
 		})
@@ -81,7 +83,7 @@ func (r *round) takeMovableShard(donor *worker, isSuitable func(*shard) bool) (i
 	for len(donor.candidates) > 0 && r.budget > 0 && r.moveBudget > 0 {
 		last := len(donor.candidates) - 1
 		index, donor.candidates = donor.candidates[last], donor.candidates[:last]
-		s := &r.shards[index]
+		s := r.getShard(index)
 		hasExternalWaiter := s.HasExternalClaim && !s.isHeldExternally()
 		if !r.isDecided[index] && !s.isPreparing() && !hasExternalWaiter && isSuitable(s) {
 			return index, true

@@ -9,10 +9,12 @@ import (
 
 // hasFailed reports whether the owner of s has reported that it cannot serve s, and has not been asked to release it.
 func (r *round) hasFailed(s *shard) bool {
-	return s.IsFailed && s.needsRevocation() && (r.LeaseClock < s.FailedUntil || !r.HasFormat4 && r.findWorker(s.Owner).IsFailing)
+	return s.IsFailed && s.needsRevocation() &&
+		(r.LeaseClock < s.FailedUntil || !r.HasFormat4 && r.findWorker(s.Owner).IsFailing)
 }
 
-// isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet recovered.
+// isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet
+// recovered.
 func (r *round) isFailing(s *shard) bool {
 	return s.Failure.Backoff != 0 && (!r.HasFormat5 || !s.Failure.HasRecovered(r.LeaseClock))
 }
@@ -30,7 +32,8 @@ func (r *round) isSuspect(sessionID uint64) bool {
 // hasCurrentReport reports whether s has a recent failure that its next owner is likely to repeat.
 func (r *round) hasCurrentReport(s *shard) bool {
 	isEvidence := func(sessionID uint64) bool { return sessionID != r.BadWorkerID && r.isSuspect(sessionID) }
-	return r.LeaseClock < s.Failure.GetReportExpiry() && (r.isFailing(s) || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
+	return r.LeaseClock < s.Failure.GetReportExpiry() &&
+		(r.isFailing(s) || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
 }
 
 // needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
@@ -39,14 +42,16 @@ func (r *round) needsProvenReceiver(s *shard) bool {
 }
 
 // chooseRetryReceiver returns best, or exchanges it for one of receivers whose load is about as low. The choice differs
-// between the retries of a failing shard, because best usually is a worker that has just lost it. At the longest backoff
-// any load qualifies, because the least loaded workers may all be bad, and no failure of this shard counts against them.
+// between the retries of a failing shard, because best usually is a worker that has just lost it. At the longest
+// backoff any load qualifies, because the least loaded workers may all be bad, and no failure of this shard counts
+// against them.
 func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *workerHeap) *worker {
-	s := &r.shards[index]
+	s := r.getShard(index)
 	draw := rand.NewPCG(uint64(s.Failure.RetryAt), uint64(index)).Uint64()
 	receivers.push(best)
 	return receivers.removeNext(draw, func(w *worker) bool {
-		isAsGood := w.getRank() == best.getRank() && (s.Failure.HasMaxBackoff() || !improvesBalance(w, best, s.getCost()))
+		isAsGood := w.getRank() == best.getRank() &&
+			(s.Failure.HasMaxBackoff() || !improvesBalance(w, best, s.getCost()))
 		return isAsGood && w.capacity > 0 && w.SessionID != s.Owner
 	})
 }
@@ -54,7 +59,7 @@ func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *worke
 // suspendFailing takes the shards that are failing themselves from the owners on which they have failed.
 func (r *round) suspendFailing() {
 	for _, index := range r.flaggedIndexes {
-		s := &r.shards[index]
+		s := r.getShard(index)
 		if r.isFailing(s) && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
 			r.move(index, r.findWorker(s.getAssignee()), nil, wire.Event_SHARD_FAILED)
 		}
@@ -70,7 +75,7 @@ func (r *round) moveFailed() {
 	var receivers *workerHeap
 	var moved []*shard
 	for _, index := range r.flaggedIndexes {
-		s := &r.shards[index]
+		s := r.getShard(index)
 		if !r.hasFailed(s) || s.HasExternalClaim || s.isPreparing() || !r.canMove(index) {
 			continue
 		}
@@ -109,7 +114,7 @@ func (r *round) canTakeFailedShard(receiver *worker, s *shard) bool {
 
 func (r *round) forgetFailures() {
 	for _, index := range r.flaggedIndexes {
-		expiresAt := r.shards[index].Failure.ExpiresAt
+		expiresAt := r.getShard(index).Failure.ExpiresAt
 		if expiresAt != 0 && r.LeaseClock >= expiresAt && r.budget > 0 {
 			r.addAssignment(&wire.ShardAssignment{Index: index, Action: wire.ShardAssignment_FORGET_FAILURES})
 		}

@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/rookline/lockcell/internal/core/state"
+import (
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/state/slab"
+)
 
 // setKind classifies a shard. Its assignee is its successor or else, unless it is revoked, its owner.
 type setKind uint64
@@ -31,7 +34,8 @@ type shard struct {
 // group is a copy of a group, indexed so that a round visits only the shards that it may move.
 type group struct {
 	state.GroupView
-	shards []shard
+	// shards grows by pages. Copying one slice of a million shards would make the garbage collector stall consensus.
+	shards slab.Slab[shard]
 	// sets holds slices, whose order does not depend on the iteration order of a map.
 	sets map[setKey][]uint32
 	// flagged holds the shards that are revoked, being prepared or held externally, or that have failed.
@@ -60,11 +64,13 @@ func (g *group) update(machine *state.Machine) bool {
 	return isCurrent
 }
 
+func (g *group) getShard(index uint32) *shard { return g.shards.Get(slab.Reference(index + 1)) }
+
 func (g *group) setShard(index uint32, view state.ShardView) {
-	for int(index) >= len(g.shards) {
-		g.shards = append(g.shards, shard{})
+	for int(index) >= g.shards.GetCount() {
+		g.shards.Allocate()
 	}
-	s := &g.shards[index]
+	s := g.getShard(index)
 	if s.ShardView == view {
 		return
 	}
@@ -109,12 +115,12 @@ func (s *shard) needsRevocation() bool { return s.Owner != 0 && !s.IsRevoked }
 
 // isRemoved reports whether a shard is disabled or beyond the shard count.
 func (g *group) isRemoved(index uint32) bool {
-	return index >= g.ShardCount || g.shards[index].IsDisabled
+	return index >= g.ShardCount || g.getShard(index).IsDisabled
 }
 
 // classifyShard moves a shard to the set to which it belongs.
 func (g *group) classifyShard(index uint32) {
-	s := &g.shards[index]
+	s := g.getShard(index)
 	key := setKey{s.getAssignee(), active}
 	isRemoved := g.isRemoved(index)
 	switch {
@@ -136,7 +142,7 @@ func (g *group) classifyShard(index uint32) {
 	}
 	if members := g.sets[s.set]; len(members) > 1 {
 		last := members[len(members)-1]
-		members[s.position], g.shards[last].position = last, s.position
+		members[s.position], g.getShard(last).position = last, s.position
 		g.sets[s.set] = members[:len(members)-1]
 	} else {
 		delete(g.sets, s.set)

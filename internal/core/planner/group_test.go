@@ -25,3 +25,19 @@ func TestShrunkGroupFreesTheMemoryOfItsFormerSize(t *testing.T) {
 	require.Less(t, getLiveHeapBytes()-initialBytes, int64(10<<20))
 	f.requireBalance(w)
 }
+
+// A new primary copies every shard. A slice that grew by append allocated the copy five times over, and the garbage
+// collector then stalled consensus.
+func TestFirstPlanAllocatesLittleMoreThanItKeeps(t *testing.T) {
+	f := newFleet(t, "shard_count:200000")
+	f.join("")
+	initialBytes := getLiveHeapBytes()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.planner.Plan(f.machine)
+	runtime.ReadMemStats(&after)
+	keptBytes := getLiveHeapBytes() - initialBytes
+	require.Greater(t, keptBytes, int64(20<<20))
+	require.Less(t, int64(after.TotalAlloc-before.TotalAlloc), keptBytes*3/2)
+	runtime.KeepAlive(f)
+}

@@ -18,7 +18,8 @@ const (
 	startLimitGrowth  = 4
 )
 
-// getStartLimit returns the number of shards, for each unit of weight, up to which a worker gets those without an owner.
+// getStartLimit returns the number of shards, for each unit of weight, up to which a worker gets those without an
+// owner.
 func (r *round) getStartLimit() float64 {
 	switch period := min(r.StartDelay, r.GetStartPeriod()); {
 	case r.LeaseClock >= r.StartEndsAt || period == 0:
@@ -41,7 +42,7 @@ func (r *round) applyPins() {
 		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(r.Pins)) {
-		target, s := newestByName[r.Pins[index]], &r.shards[index]
+		target, s := newestByName[r.Pins[index]], r.getShard(index)
 		if target != nil && s.set.kind == active && !s.HasExternalClaim && !r.isInBackoff(s) && r.canDecide(index) {
 			r.applyPin(index, target)
 		}
@@ -49,7 +50,7 @@ func (r *round) applyPins() {
 }
 
 func (r *round) applyPin(index uint32, target *worker) {
-	s := &r.shards[index]
+	s := r.getShard(index)
 	assignee := r.findWorker(s.getAssignee())
 	switch {
 	case s.Owner == target.SessionID && r.hasFailed(s):
@@ -57,7 +58,8 @@ func (r *round) applyPin(index uint32, target *worker) {
 	case assignee == target:
 	case s.Owner == target.SessionID && s.isPreparing():
 		r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
-	case target.FreeClaimCount <= 0 || r.claimBudget <= 0 || target.health != healthy || r.LeaseClock < s.Failure.RetryAt:
+	case target.FreeClaimCount <= 0 || r.claimBudget <= 0 || target.health != healthy ||
+		r.LeaseClock < s.Failure.RetryAt:
 		return
 	case s.Owner != target.SessionID && (assignee.IsLeaving || r.canMove(index)):
 		r.move(index, assignee, target, wire.Event_SHARD_PINNED)
@@ -75,7 +77,7 @@ func (r *round) assignUnowned() {
 	}
 	if r.extraCosts[0] > 0 {
 		indexes = slices.SortedFunc(slices.Values(indexes), func(a, b uint32) int {
-			return cmp.Or(cmp.Compare(r.shards[b].ExtraCost, r.shards[a].ExtraCost), cmp.Compare(a, b))
+			return cmp.Or(cmp.Compare(r.getShard(b).ExtraCost, r.getShard(a).ExtraCost), cmp.Compare(a, b))
 		})
 	}
 	receivers, startLimit := r.newReceiverHeap(compareReceivers, unresponsive), r.getStartLimit()
@@ -83,7 +85,7 @@ func (r *round) assignUnowned() {
 		if r.budget == 0 || r.claimBudget <= 0 || receivers.Len() == 0 {
 			return
 		}
-		s := &r.shards[index]
+		s := r.getShard(index)
 		if r.isDecided[index] || r.isInBackoff(s) {
 			continue
 		}
@@ -112,11 +114,11 @@ func (r *round) queueBehindExternalHolders() {
 		return
 	}
 	lacksCapacity := slices.ContainsFunc(r.sets[setKey{kind: active}], func(index uint32) bool {
-		return !r.isDecided[index] && !r.isInBackoff(&r.shards[index])
+		return !r.isDecided[index] && !r.isInBackoff(r.getShard(index))
 	})
 	var receivers *workerHeap
 	for _, index := range r.flaggedIndexes {
-		s := &r.shards[index]
+		s := r.getShard(index)
 		switch {
 		case !s.isHeldExternally() || r.isRemoved(index) || !r.canDecide(index):
 		case lacksCapacity && s.Successor != 0:
@@ -150,7 +152,7 @@ func (r *round) evictSelected(isSelected func(*shard) bool, compare func(a, b *w
 			continue
 		}
 		for _, index := range donor.candidates {
-			if !isSelected(&r.shards[index]) || !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
+			if !isSelected(r.getShard(index)) || !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
 				continue
 			}
 			if receivers == nil {

@@ -56,15 +56,15 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 // HasBacklog reports whether the last call of Plan stopped at its limit.
 func (p *Planner) HasBacklog() bool { return p.hasBacklog }
 
-// updateGroups makes p.groups hold exactly the groups of p.versions. It replaces the copy of a group that has shrunk, to
-// free its memory.
+// updateGroups makes p.groups hold exactly the groups of p.versions. It replaces the copy of a group that has shrunk,
+// to free its memory.
 func (p *Planner) updateGroups(machine *state.Machine) {
 	if p.machine != machine {
 		*p = Planner{machine: machine, groups: map[string]*group{}}
 	}
 	p.versions = machine.AppendGroupVersions(p.versions[:0])
 	for _, current := range p.versions {
-		if g := p.groups[current.Path]; g == nil || len(g.shards) > 2*int(current.IndexLimit) {
+		if g := p.groups[current.Path]; g == nil || g.shards.GetCount() > 2*int(current.IndexLimit) {
 			p.groups[current.Path] = newGroup(current.Path)
 		}
 	}

@@ -7,24 +7,26 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 // A move for balance or for a pin can always wait.
 func (r *round) needsPreparation(s *shard, receiver *worker, reason wire.Event_Cause) bool {
 	canWait := reason == wire.Event_REBALANCE || reason == wire.Event_SHARD_PINNED
-	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy && (canWait || !r.hasFailed(s) && !r.isFailing(s))
+	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy &&
+		(canWait || !r.hasFailed(s) && !r.isFailing(s))
 }
 
-// canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does not
-// cancel its other moves for balance, because each of those takes place only if its own preparation succeeds.
+// canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does
+// not cancel its other moves for balance, because each of those takes place only if its own preparation succeeds.
 func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
 	if !w.Prepares && !s.Preparation.IsPrepared {
 		return false
 	}
 	canWait := s.Preparation.Reason == wire.Event_REBALANCE && owner.health <= failing
-	return w.health == healthy || canWait && w.health == failing && w.IsFailing && w.HasFailedOnlyToPrepare && !w.IsInCrashBackoff
+	return w.health == healthy ||
+		canWait && w.health == failing && w.IsFailing && w.HasFailedOnlyToPrepare && !w.IsInCrashBackoff
 }
 
 // resolvePreparations ends the preparations that are complete, overdue or no longer useful. A later round decides
 // anew on a shard whose preparation was cancelled.
 func (r *round) resolvePreparations() {
 	for _, index := range r.flaggedIndexes {
-		s := &r.shards[index]
+		s := r.getShard(index)
 		if !s.isPreparing() || s.set.kind != active || !r.canDecide(index) {
 			continue
 		}
@@ -32,13 +34,17 @@ func (r *round) resolvePreparations() {
 		reason := s.Preparation.Reason
 		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
 		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned
-		// A move for balance can begin between the crash of its owner and the missed renewal. See compareCrashReceivers.
-		mayHangPastExpiry := reason == wire.Event_REBALANCE && owner.IsUnresponsive && !s.Preparation.IsPrepared && !successor.isProven()
+		// A move for balance can begin between the crash of its owner and the missed renewal. See
+		// compareCrashReceivers.
+		mayHangPastExpiry := reason == wire.Event_REBALANCE && owner.IsUnresponsive && !s.Preparation.IsPrepared &&
+			!successor.isProven()
 		switch {
 		case isObsolete || mayHangPastExpiry || !successor.canCompletePreparation(s, owner):
 			r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
 		case s.Preparation.IsPrepared && !awaitsExpiry:
-			r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE})
+			r.addAssignment(&wire.ShardAssignment{
+				Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE,
+			})
 		case !s.Preparation.IsPrepared && r.LeaseClock >= s.Preparation.StartedAt+r.PrepareTimeout:
 			r.abandonPreparation(index, wire.ShardAssignment_TIME_OUT)
 			successor.health = failing
@@ -48,7 +54,7 @@ func (r *round) resolvePreparations() {
 
 // abandonPreparation leaves a shard with its owner. Neither that nor the successor may be in a heap.
 func (r *round) abandonPreparation(index uint32, action wire.ShardAssignment_Action) {
-	s := &r.shards[index]
+	s := r.getShard(index)
 	r.findWorker(s.Successor).removeShard(s)
 	r.findWorker(s.Owner).addShard(s)
 	r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: action})
@@ -68,11 +74,12 @@ func (r *round) markStandbyWorkers(crashed *worker) {
 	}
 }
 
-// markSlowPreparations marks the workers with an unanswered preparation that is older than the last renewal of crashed. It has
-// already taken longer than the rest of that lease.
+// markSlowPreparations marks the workers with an unanswered preparation that is older than the last renewal of crashed.
+// It has already taken longer than the rest of that lease.
 func (r *round) markSlowPreparations(crashed *worker) {
 	for _, index := range r.flaggedIndexes {
-		if s := &r.shards[index]; s.isPreparing() && !s.Preparation.IsPrepared && s.Preparation.StartedAt < crashed.RenewedAt {
+		if s := r.getShard(index); s.isPreparing() && !s.Preparation.IsPrepared &&
+			s.Preparation.StartedAt < crashed.RenewedAt {
 			r.findWorker(s.Successor).hasSlowPreparation = true
 		}
 	}
@@ -93,7 +100,7 @@ func (r *round) prepareForCrashes() {
 			receivers = r.newReceiverHeap(compareCrashReceivers, healthy)
 		}
 		for _, index := range owner.candidates {
-			s := &r.shards[index]
+			s := r.getShard(index)
 			if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
 				continue
 			}

@@ -42,11 +42,12 @@ func newRound(g *group, budget int) *round {
 	g.workerBuffer = slices.Grow(g.workerBuffer[:0], len(g.Workers))
 	r := &round{
 		group: g, workers: g.workerBuffer[:len(g.Workers)], flaggedIndexes: slices.Sorted(maps.Keys(g.flagged)),
-		budget: budget, moveBudget: int(g.MaxConcurrentMoves), claimBudget: g.FreeClaimCount, isDecided: map[uint32]bool{},
+		budget: budget, moveBudget: int(g.MaxConcurrentMoves), claimBudget: g.FreeClaimCount,
+		isDecided: map[uint32]bool{},
 	}
 	r.initializeWorkers()
 	for _, index := range r.flaggedIndexes {
-		s := &g.shards[index]
+		s := g.getShard(index)
 		if s.IsStuck(g.LeaseClock, g.ReleaseTimeout) {
 			owner := r.findWorker(s.Owner)
 			owner.health = max(owner.health, unresponsive)
@@ -102,7 +103,8 @@ func (r *round) initializeWorkers() {
 		if !w.IsFailing {
 			w.recoveredAt = w.FailingUntil
 		}
-		// The workers that start on a host after a crash need not be restarts of crashed ones, so only names are counted.
+		// The workers that start on a host after a crash need not be restarts of crashed ones, so only names are
+		// counted.
 		if w.CrashCount > 0 && w.CrashHash == w.NameHash {
 			restartCounts[w.CrashHash]++
 		}
@@ -119,7 +121,8 @@ func (r *round) initializeWorkers() {
 
 // findWorker returns a worker outside the group if there is none with sessionID, such as for 0.
 func (r *round) findWorker(sessionID uint64) *worker {
-	index, found := slices.BinarySearchFunc(r.workers, sessionID, func(w worker, id uint64) int { return cmp.Compare(w.SessionID, id) })
+	index, found := slices.BinarySearchFunc(r.workers, sessionID,
+		func(w worker, id uint64) int { return cmp.Compare(w.SessionID, id) })
 	if !found {
 		return &worker{WorkerView: &absentWorker}
 	}
@@ -127,7 +130,7 @@ func (r *round) findWorker(sessionID uint64) *worker {
 }
 
 func (r *round) addAssignment(assignment *wire.ShardAssignment) {
-	assignment.Sequencer = r.shards[assignment.Index].Sequencer
+	assignment.Sequencer = r.getShard(assignment.Index).Sequencer
 	r.assignments = append(r.assignments, assignment)
 	r.isDecided[assignment.Index] = true
 	r.budget--
@@ -135,7 +138,7 @@ func (r *round) addAssignment(assignment *wire.ShardAssignment) {
 
 // assign gives a shard to receiver or, if that is nil, to nobody.
 func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) {
-	s := &r.shards[index]
+	s := r.getShard(index)
 	assignment := &wire.ShardAssignment{Index: index}
 	if r.HasFormat4 {
 		assignment.Reason = reason
@@ -158,7 +161,7 @@ func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) 
 
 // move is assign for a shard of donor, which must be in no heap.
 func (r *round) move(index uint32, donor, receiver *worker, reason wire.Event_Cause) {
-	donor.removeShard(&r.shards[index])
+	donor.removeShard(r.getShard(index))
 	r.assign(index, receiver, reason)
 }
 
@@ -166,7 +169,7 @@ func (r *round) canDecide(index uint32) bool { return r.budget > 0 && !r.isDecid
 
 // canMove reports whether the budgets allow an assignment of the shard that is subject to MaxConcurrentMoves.
 func (r *round) canMove(index uint32) bool {
-	return r.canDecide(index) && (r.moveBudget > 0 || !r.shards[index].needsRevocation())
+	return r.canDecide(index) && (r.moveBudget > 0 || !r.getShard(index).needsRevocation())
 }
 
 func (r *round) newReceiverHeap(compare func(a, b *worker) int, worstHealth health) *workerHeap {
@@ -176,7 +179,7 @@ func (r *round) newReceiverHeap(compare func(a, b *worker) int, worstHealth heal
 // popReceiver removes the best worker that can take a shard from receivers, or returns nil. A session has only one
 // claim on a lock, so the owner cannot be its own successor.
 func (r *round) popReceiver(receivers *workerHeap, index uint32) *worker {
-	return r.popReceiverExcept(receivers, func(w *worker) bool { return w.SessionID == r.shards[index].Owner })
+	return r.popReceiverExcept(receivers, func(w *worker) bool { return w.SessionID == r.getShard(index).Owner })
 }
 
 func (r *round) popReceiverExcept(receivers *workerHeap, isExcluded func(*worker) bool) *worker {

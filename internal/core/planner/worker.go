@@ -15,7 +15,8 @@ const (
 	healthy health = iota
 	// failing workers have reported a failure, or follow a crashed worker with their name or host.
 	failing
-	// unresponsive workers have a stuck move or an overdue renewal. Asking them to release would only start a stuck move.
+	// unresponsive workers have a stuck move or an overdue renewal. Asking them to release would only start a stuck
+	// move.
 	unresponsive
 	// ineligible workers are leaving or cordoned, or their session is ending.
 	ineligible
@@ -78,8 +79,8 @@ func (w *worker) classifyHealth() health {
 	}
 }
 
-// hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a dead
-// session for each restart within the lease. If those counted, the healthy workers would rank below them.
+// hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a
+// dead session for each restart within the lease. If those counted, the healthy workers would rank below them.
 // restartNumber counts the restarts under the name of w, up to w. Each recorded crash explains one.
 func (w *worker) hasShare(crashLoopHashes map[uint64]bool, restartNumber uint64) bool {
 	isLooping := crashLoopHashes[w.NameHash] || crashLoopHashes[w.HostHash] || restartNumber > w.CrashCount
@@ -118,7 +119,8 @@ func compareNeeds(a, b *worker) int {
 // compareTies orders the same workers differently in each group, so that the shards of many small groups are spread.
 func compareTies(a, b *worker) int {
 	// For equal names, the product is a permutation of the session IDs that depends on the group.
-	return cmp.Or(cmp.Compare(a.NameHash, b.NameHash), cmp.Compare(a.SessionID*(a.NameHash|1), b.SessionID*(b.NameHash|1)))
+	return cmp.Or(cmp.Compare(a.NameHash, b.NameHash),
+		cmp.Compare(a.SessionID*(a.NameHash|1), b.SessionID*(b.NameHash|1)))
 }
 
 func compareReceivers(a, b *worker) int { return cmp.Or(compareNeeds(a, b), compareTies(a, b)) }
@@ -129,7 +131,8 @@ func compareDrainReceivers(a, b *worker) int {
 	return cmp.Or(compareNeeds(a, b), cmp.Compare(a.generation, b.generation), compareTies(a, b))
 }
 
-// compareFailureReceivers prefers proven workers, because only a failure on one of those shows that the shard is at fault.
+// compareFailureReceivers prefers proven workers, because only a failure on one of those shows that the shard is at
+// fault.
 func compareFailureReceivers(a, b *worker) int {
 	return compareReceiversPreferring(a, b, (*worker).isProven)
 }

@@ -111,6 +111,7 @@ func (w *worker) addClaim(index uint32, c *locks.Claim) {
 		w.group.successors[index] = w
 	} else {
 		w.heldCount++
+		w.group.setOwnerSession(index, w.session)
 	}
 }
 
@@ -120,6 +121,7 @@ func (t *Table) removeWorkerClaim(w *worker, index uint32, c *locks.Claim, cause
 		t.cancelPreparation(w, index, cause)
 	} else {
 		w.heldCount--
+		w.group.setOwnerSession(index, slab.None)
 		t.setGrantStatus(w.group, index, grantStatus{})
 	}
 	w.claimCount--
@@ -138,7 +140,7 @@ func (t *Table) refreshShard(g *group, index uint32, r slab.Reference, removed *
 	if r == slab.None || index >= g.getIndexLimit() {
 		return
 	}
-	block, bit := &g.blocks[index/ShardsPerBlock], uint64(1)<<(index%ShardsPerBlock)
+	block, bit := &g.blocks[index/ShardsPerBlock], getShardBit(index)
 	block.held, block.external = block.held&^bit, block.external&^bit
 	// Holders come first, and at most two claims belong to workers.
 	for c := range t.locks.IterateLockClaims(r) {

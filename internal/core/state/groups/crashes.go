@@ -131,8 +131,19 @@ func (t *Table) recordCrash(w *worker, lastRenewedAt time.Duration) {
 		}
 		record.crashCount += codec.EncodeBool(t.tx.HasFormat5())
 		record.key, record.lastRenewedAt, record.endsAt = key, lastRenewedAt, now+record.backoff
+		t.includeCrashPeriod(record)
 		storeIndexedRecord(t, t.crashes, slot, t.buildGroupNumberKey(new(group), tagCrash, uint64(slot)), record)
 	}
+}
+
+// includeCrashPeriod makes crashesBeginAt and crashesEndAt cover a new or loaded record.
+func (t *Table) includeCrashPeriod(record crashRecord) {
+	if now := t.tx.Header.LeaseClock; now >= t.crashesEndAt {
+		t.crashesBeginAt = record.lastRenewedAt
+	} else if now < record.endsAt {
+		t.crashesBeginAt = min(t.crashesBeginAt, record.lastRenewedAt)
+	}
+	t.crashesEndAt = max(t.crashesEndAt, record.endsAt)
 }
 
 // isInCrashBackoff reports whether w may be the restart of a worker whose session has recently expired.
@@ -140,6 +151,9 @@ func (t *Table) isInCrashBackoff(w *worker) bool { return t.findCrashBackoff(w).
 
 // findCrashBackoff returns the record whose backoff applies to w, or a zero one.
 func (t *Table) findCrashBackoff(w *worker) crashRecord {
+	if t.tx.Header.LeaseClock >= t.crashesEndAt || w.joinedAt <= t.crashesBeginAt {
+		return crashRecord{} // This saves a read of a large group four lookups for each worker.
+	}
 	for _, key := range w.crashKeys {
 		record, _ := t.findCrashRecord(key)
 		if t.tx.Header.LeaseClock < record.endsAt && w.joinedAt > record.lastRenewedAt {

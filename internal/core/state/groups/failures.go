@@ -42,6 +42,12 @@ const (
 
 // shardFailure records the recent failures of a shard.
 type shardFailure struct {
+	failureStatus
+	message string
+}
+
+// failureStatus has no pointer, so the garbage collector does not scan the planner's copy of a group.
+type failureStatus struct {
 	// Suspects holds the session IDs of the workers against which the failures count, followed by zeros.
 	Suspects [maxSuspectCount]uint64
 	// Backoff is not 0 once the shard is failing itself. It gets no new owner before RetryAt.
@@ -51,23 +57,22 @@ type shardFailure struct {
 	// UnservedUntil is set only by the failure of an owner, because an owner can serve a shard that others fail to
 	// prepare.
 	UnservedUntil time.Duration
-	message       string
 }
 
 // GetReportedAt returns the time of the last failure. f must not be zero.
-func (f shardFailure) GetReportedAt() time.Duration { return f.ExpiresAt - shardFailureRetention }
+func (f failureStatus) GetReportedAt() time.Duration { return f.ExpiresAt - shardFailureRetention }
 
 // GetReportExpiry returns when the report of the last failure becomes outdated. That is negative if f is zero.
-func (f shardFailure) GetReportExpiry() time.Duration {
+func (f failureStatus) GetReportExpiry() time.Duration {
 	return f.GetReportedAt() + failureReportLifetime
 }
 
 // HasMaxBackoff reports whether so many retries of the shard have failed that its backoff no longer grows.
-func (f shardFailure) HasMaxBackoff() bool { return f.Backoff == maxShardBackoff }
+func (f failureStatus) HasMaxBackoff() bool { return f.Backoff == maxShardBackoff }
 
 // HasRecovered reports whether the shard was failing itself, and its last retry has not failed within
 // failureReportLifetime. From format 5 on, its next failure then counts against the worker.
-func (f shardFailure) HasRecovered(now time.Duration) bool {
+func (f failureStatus) HasRecovered(now time.Duration) bool {
 	return f.Backoff != 0 && now >= f.RetryAt+failureReportLifetime
 }
 
@@ -137,11 +142,12 @@ func (t *Table) recordShardFailure(w *worker, index uint32, message string, isOw
 		return false
 	}
 	if now >= failure.ExpiresAt || t.tx.HasFormat5() && failure.HasRecovered(now) {
-		failure = shardFailure{StartedAt: now}
+		failure.failureStatus = failureStatus{StartedAt: now}
 	}
 	switch {
 	case t.tx.HasFormat5() && isOwner && t.haveAllOtherShardsFailed(g, index):
-		failure = shardFailure{StartedAt: failure.StartedAt, Suspects: [maxSuspectCount]uint64{w.sessionID}}
+		failure.failureStatus = failureStatus{StartedAt: failure.StartedAt}
+		failure.Suspects[0] = w.sessionID
 	case failure.Backoff != 0:
 		isShardAtFault = true
 	default:

@@ -36,7 +36,9 @@ func (t *Table) loadGroupRecord(key, value []byte) error {
 	path, suffix, _ := bytes.Cut(key[1:], []byte{0})
 	g, record := t.byPath[string(path)], codec.NewDecoder(value)
 	if len(path) == 0 && len(suffix) > 0 && suffix[0] == tagCrash {
-		t.crashes[uint32(codec.ParseKeyNumber(suffix, 0))] = decodeCrashRecord(&record)
+		crash := decodeCrashRecord(&record)
+		t.crashes[uint32(codec.ParseKeyNumber(suffix, 0))] = crash
+		t.includeCrashPeriod(crash)
 		return record.GetError("crash record")
 	}
 	if len(suffix) == 0 || (g == nil) != (suffix[0] == tagGroup) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -87,8 +88,9 @@ func (t *Table) getGroup(request *wire.GetGroup, response *wire.Response) *wire.
 	}
 	detail := &wire.GroupDetail{Info: t.describeGroup(g)}
 	start, _ := g.searchWorker(firstSessionID)
-	detail.Workers = t.describeWorkers(g,
-		g.workers[start:min(start+codec.GetPageSize(request.PageSize), len(g.workers))])
+	workers := g.workers[start:min(start+codec.GetPageSize(request.PageSize), len(g.workers))]
+	detail.Workers = t.describeWorkers(g, workers)
+	t.countIrregularClaims(g, workers, detail.Workers)
 	if end := start + len(detail.Workers); end < len(g.workers) {
 		detail.NextPageToken = strconv.FormatUint(g.workers[end].sessionID, 10)
 	}
@@ -120,32 +122,40 @@ func (t *Table) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo 
 			SessionId: w.sessionID, Name: w.name, Host: w.host, Labels: slices.Clone(w.labels), Weight: w.weight,
 			Value:      []byte(w.value),
 			ShardCount: w.heldCount, Cost: uint64(w.heldCount), JoinedAtUnixUs: w.joinedAtUnixUs,
-			Cordoned: isCordoned(w), Leaving: w.isLeaving, Unresponsive: t.isUnresponsive(w),
+			Cordoned: isCordoned(w), Leaving: w.isLeaving, Unresponsive: t.isUnresponsive(w.session),
 			Failing: t.tx.Header.LeaseClock < w.failingUntil, FailureCount: w.failureCount, LastFailure: w.lastFailure,
 		}
 		if !info.Failing && t.isInCrashBackoff(w) {
 			info.Failing, info.LastFailure = true,
 				"the session of an earlier worker with this name or host has expired, or was closed after a failure"
 		}
-		if len(g.grants)+len(g.preparations)+len(g.shardSettings) > 0 {
-			t.countWorkerClaims(w, info)
-		}
 		infos[index], pageBytes = info, pageBytes+info.SizeVT()
 	}
 	return infos
 }
 
-func (t *Table) countWorkerClaims(w *worker, info *wire.WorkerInfo) {
-	g := w.group
-	for index, c := range t.iterateWorkerClaims(w) {
-		status := g.grants[index]
-		if c.Sequencer == 0 {
-			info.PreparingCount += uint32(codec.EncodeBool(g.preparations[index].Revision != 0 && !status.IsRevoked))
-			continue
+// countIrregularClaims adds the costs, moves and preparations of g to infos, which describes the first of workers. It
+// visits the stored records of shards, because the workers of one page can hold all shards.
+func (t *Table) countIrregularClaims(g *group, workers []*worker, infos []*wire.WorkerInfo) {
+	infoBySession := make(map[slab.Reference]*wire.WorkerInfo, len(infos))
+	for index, info := range infos {
+		infoBySession[workers[index].session] = info
+	}
+	for index, settings := range g.shardSettings {
+		if info := infoBySession[g.getOwnerSession(index)]; info != nil {
+			info.Cost += uint64(settings.ExtraCost)
 		}
-		info.Cost += uint64(g.shardSettings[index].ExtraCost)
-		info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
-		info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout)))
+	}
+	for index, status := range g.grants {
+		if info := infoBySession[g.getOwnerSession(index)]; info != nil {
+			info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
+			info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout)))
+		}
+	}
+	for index := range g.preparations {
+		if successor := g.successors[index]; successor != nil && infoBySession[successor.session] != nil {
+			infoBySession[successor.session].PreparingCount += uint32(codec.EncodeBool(!g.grants[index].IsRevoked))
+		}
 	}
 }
 

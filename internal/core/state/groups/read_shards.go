@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"math/bits"
 	"slices"
 	"strconv"
 
@@ -25,74 +24,25 @@ func (t *Table) iterateWorkerClaims(w *worker) iter.Seq2[uint32, *locks.Claim] {
 	}
 }
 
-func (g *group) isHeld(index uint32) bool {
-	return g.blocks[index/ShardsPerBlock].held&(1<<(index%ShardsPerBlock)) != 0
-}
-
-// findIrregularShards returns the states of the shards that are neither SERVED nor UNOWNED.
-func (t *Table) findIrregularShards(g *group) map[uint32]wire.ShardOwner_State {
-	states := map[uint32]wire.ShardOwner_State{}
-	setState := func(index uint32, state wire.ShardOwner_State, applies bool) {
-		if applies && index < g.ShardCount {
-			states[index] = max(states[index], state)
-		}
-	}
-	for index := range g.grants {
-		setState(index, wire.ShardOwner_FAILING, t.isShardFailing(g, index))
-	}
-	for index := range g.shardFailures {
-		setState(index, wire.ShardOwner_FAILING, t.isShardFailing(g, index))
-	}
-	for _, w := range g.workers {
-		if w.heldCount > 0 && t.isUnresponsive(w) {
-			for index, c := range t.iterateWorkerClaims(w) {
-				setState(index, wire.ShardOwner_UNRESPONSIVE, c.Sequencer != 0)
-			}
-		}
-	}
-	for index, settings := range g.shardSettings {
-		setState(index, wire.ShardOwner_DISABLED, settings.IsDisabled)
-	}
-	return states
-}
-
-func (t *Table) countShardStates(g *group, info *wire.GroupInfo) {
-	info.UnownedCount = g.ShardCount
-	for start := uint32(0); start < g.ShardCount; start += ShardsPerBlock {
-		block, mask := g.blocks[start/ShardsPerBlock], uint64(1)<<(g.ShardCount-start)-1
-		info.UnownedCount -= uint32(bits.OnesCount64(block.held & mask))
-		info.ExternalCount += uint32(bits.OnesCount64(block.external & mask))
-	}
-	for index, state := range t.findIrregularShards(g) {
-		info.UnownedCount -= uint32(codec.EncodeBool(!g.isHeld(index)))
-		info.UnservedCount += uint32(codec.EncodeBool(state.IsUnserved()))
-		info.FailingShardCount += uint32(codec.EncodeBool(state == wire.ShardOwner_FAILING))
-		info.DisabledCount += uint32(codec.EncodeBool(state == wire.ShardOwner_DISABLED))
-	}
-	info.UnservedCount += info.UnownedCount
-}
-
 func (t *Table) listShards(request *wire.ListShards, response *wire.Response) *wire.Error {
 	g, firstIndex, err := t.findGroupPage(request.Path, request.PageToken)
 	if err != nil {
 		return err
 	}
-	states := t.findIrregularShards(g)
-	isListed := func(index uint32, isHeld bool) bool {
-		state, isIrregular := states[index]
+	isListed := func(index uint32, state wire.ShardOwner_State, isHeld bool) bool {
 		switch request.Filter {
 		case wire.ListShards_ALL:
 			return isHeld || index < g.ShardCount
 		case wire.ListShards_UNSERVED:
-			return state.IsUnserved() || !isIrregular && !isHeld && index < g.ShardCount
+			return state.IsUnserved() || state == wire.ShardOwner_SERVED && !isHeld && index < g.ShardCount
 		default:
 			return isHeld
 		}
 	}
 	page, remainingLookups := &wire.ShardList{ShardCount: g.ShardCount}, codec.GetPageSize(request.PageSize)
-	for index := uint32(min(firstIndex, wire.MaxShardCount)); index < g.getIndexLimit(); index++ {
-		isUnscanned := g.scannedCount <= index && index < g.ShardCount
-		if !isUnscanned && !isListed(index, g.isHeld(index)) {
+	for index := range t.iterateCandidates(g, request.Filter, uint32(min(firstIndex, wire.MaxShardCount))) {
+		state, isUnscanned := t.getIrregularState(g, index), g.scannedCount <= index && index < g.ShardCount
+		if !isUnscanned && !isListed(index, state, g.isHeld(index)) {
 			continue
 		}
 		if remainingLookups == 0 {
@@ -100,8 +50,8 @@ func (t *Table) listShards(request *wire.ListShards, response *wire.Response) *w
 			break
 		}
 		remainingLookups--
-		shard := t.describeShard(g, index, states[index])
-		if isListed(index, shard.Sequencer != 0) {
+		shard := t.describeShard(g, index, state)
+		if isListed(index, state, shard.Sequencer != 0) {
 			page.Owners = append(page.Owners, shard)
 		}
 	}
@@ -109,8 +59,7 @@ func (t *Table) listShards(request *wire.ListShards, response *wire.Response) *w
 	return nil
 }
 
-// describeShard takes the shard's state in findIrregularShards. From ShardCount on, it omits a holder that is not a
-// worker.
+// describeShard takes the result of getIrregularState. From ShardCount on, it omits a holder that is not a worker.
 func (t *Table) describeShard(g *group, index uint32, state wire.ShardOwner_State) *wire.ShardOwner {
 	status := g.grants[index]
 	shard := &wire.ShardOwner{

@@ -58,6 +58,8 @@ type Table struct {
 	unscanned []*group
 	// crashes holds the slots of the crash table that are in use.
 	crashes map[uint32]crashRecord
+	// No backoff of crashes applies to a worker that joined by crashesBeginAt, or to any from crashesEndAt on.
+	crashesBeginAt, crashesEndAt time.Duration
 	// grantReason is the reason of the assignment that is adding a claim, and otherwise wire.Event_REQUESTED.
 	grantReason wire.Event_Cause
 	// version counts the changes since Open. It is not replicated.
@@ -132,6 +134,8 @@ type shardBlock struct {
 	held, external uint64
 	// workerClaimCount counts the claims of workers on the shards of the block.
 	workerClaimCount int
+	// owners holds the session of the worker that holds each shard, or slab.None. It is nil until the first grant.
+	owners *[ShardsPerBlock]slab.Reference
 	// These are Table.version at the block's creation, at its last change, and at that of each shard.
 	// shardVersions is nil until the first change.
 	createdVersion, version uint64
@@ -336,10 +340,10 @@ func (t *Table) getShardLimit(g *group) uint32 {
 	return min(cmp.Or(g.MaxShardsPerWorker, t.tx.Bounds.MaxClaimsPerSession), t.tx.Bounds.MaxClaimsPerSession)
 }
 
-// isUnresponsive is true once half of the lease of w has passed, because clients renew after a third. The worker has
-// probably crashed.
-func (t *Table) isUnresponsive(w *worker) bool {
-	s := t.sessions.Get(w.session)
+// isUnresponsive is true once half of the lease of a worker's session has passed, because clients renew after a
+// third. The worker has probably crashed.
+func (t *Table) isUnresponsive(session slab.Reference) bool {
+	s := t.sessions.Get(session)
 	return s.IsRevoked || s.Deadline-t.tx.Header.LeaseClock < s.GetLease()/2
 }
 

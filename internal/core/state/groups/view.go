@@ -80,7 +80,7 @@ type ShardView struct {
 	shardSettings
 	// Preparation and Failure are zero if the shard has none.
 	Preparation preparation
-	Failure     shardFailure
+	Failure     failureStatus
 	// HasExternalClaim says that a session which is not a worker holds or waits for the lock.
 	HasExternalClaim bool
 }
@@ -121,8 +121,8 @@ func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isC
 		view.blockVersions[blockIndex] = block.version
 		isReplaced := block.version == 0 || block.createdVersion > knownVersion
 		for offset := range ShardsPerBlock {
-			if index := uint32(blockIndex*ShardsPerBlock + offset); isReplaced ||
-				block.shardVersions[offset] > knownVersion {
+			if isReplaced || block.shardVersions[offset] > knownVersion {
+				index := uint32(blockIndex*ShardsPerBlock + offset)
 				setShard(index, t.getShardView(g, index, block))
 				readCount++
 			}
@@ -136,10 +136,10 @@ func (t *Table) getShardView(g *group, index uint32, block shardBlock) ShardView
 	if index >= g.getIndexLimit() {
 		return ShardView{} // Format 4 can keep a failure of this shard, but no block would show its removal.
 	}
-	bit := uint64(1) << (index % ShardsPerBlock)
+	bit := getShardBit(index)
 	shard := ShardView{
 		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: g.preparations[index],
-		Failure: g.shardFailures[index], HasExternalClaim: block.external&bit != 0,
+		Failure: g.shardFailures[index].failureStatus, HasExternalClaim: block.external&bit != 0,
 	}
 	if successor := g.successors[index]; successor != nil {
 		shard.Successor = successor.sessionID
@@ -175,7 +175,7 @@ func (t *Table) fillGroupView(g *group, view *GroupView) {
 			HostHash: w.crashKeys[1], RenewedAt: s.GetLastRenewalTime(),
 			ClaimCount: int(w.claimCount), FreeClaimCount: t.locks.GetFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
-			IsUnresponsive: t.isUnresponsive(w), IsEnding: s.IsRevoked || s.Deadline <= h.LeaseClock,
+			IsUnresponsive: t.isUnresponsive(w.session), IsEnding: s.IsRevoked || s.Deadline <= h.LeaseClock,
 			IsNew:     h.LeaseClock < w.joinedAt+s.GetLease()/2,
 			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: crash.endsAt != 0, CrashHash: crash.key,
 			CrashCount:   crash.crashCount,

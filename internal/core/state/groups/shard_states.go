@@ -1,0 +1,178 @@
+package groups
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/slab"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A read holds the mutex that entries need, so it must not visit the locks of a whole group. Entries maintain each
+// shard's owner and each worker's count of shards. Only what follows from the lease clock is left to a read: which
+// workers are unresponsive, and which of the limited number of stored failures are current.
+
+func getShardBit(index uint32) uint64 { return 1 << (index % ShardsPerBlock) }
+
+// getMaskBelow returns the bits of those shards of the block that starts at startIndex whose index is below endIndex.
+func getMaskBelow(startIndex, endIndex uint32) uint64 {
+	return 1<<(endIndex-min(startIndex, endIndex)) - 1
+}
+
+func (g *group) isHeld(index uint32) bool {
+	return g.blocks[index/ShardsPerBlock].held&getShardBit(index) != 0
+}
+
+// getOwnerSession returns slab.None unless a worker holds the shard.
+func (g *group) getOwnerSession(index uint32) slab.Reference {
+	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].owners == nil {
+		return slab.None
+	}
+	return g.blocks[index/ShardsPerBlock].owners[index%ShardsPerBlock]
+}
+
+func (g *group) setOwnerSession(index uint32, owner slab.Reference) {
+	block := &g.blocks[index/ShardsPerBlock]
+	if block.owners == nil {
+		block.owners = new([ShardsPerBlock]slab.Reference)
+	}
+	block.owners[index%ShardsPerBlock] = owner
+}
+
+func (t *Table) hasUnresponsiveOwner(g *group, index uint32) bool {
+	owner := g.getOwnerSession(index)
+	return owner != slab.None && t.isUnresponsive(owner)
+}
+
+// getIrregularState returns SERVED for a shard that is SERVED or UNOWNED.
+func (t *Table) getIrregularState(g *group, index uint32) wire.ShardOwner_State {
+	switch {
+	case index >= g.ShardCount:
+		return wire.ShardOwner_SERVED
+	case g.shardSettings[index].IsDisabled:
+		return wire.ShardOwner_DISABLED
+	case t.hasUnresponsiveOwner(g, index):
+		return wire.ShardOwner_UNRESPONSIVE
+	case t.isShardFailing(g, index):
+		return wire.ShardOwner_FAILING
+	default:
+		return wire.ShardOwner_SERVED
+	}
+}
+
+// iterateFailingShards yields each shard in the state FAILING once, in no particular order.
+func (t *Table) iterateFailingShards(g *group) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for index := range g.shardFailures {
+			if t.getIrregularState(g, index) == wire.ShardOwner_FAILING && !yield(index) {
+				return
+			}
+		}
+		for index, status := range g.grants {
+			if _, isVisited := g.shardFailures[index]; isVisited || !status.IsFailed {
+				continue
+			}
+			if t.getIrregularState(g, index) == wire.ShardOwner_FAILING && !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+func (t *Table) countShardStates(g *group, info *wire.GroupInfo) {
+	info.UnownedCount = g.ShardCount
+	for start := uint32(0); start < g.ShardCount; start += ShardsPerBlock {
+		block, mask := &g.blocks[start/ShardsPerBlock], getMaskBelow(start, g.ShardCount)
+		info.UnownedCount -= uint32(bits.OnesCount64(block.held & mask))
+		info.ExternalCount += uint32(bits.OnesCount64(block.external & mask))
+	}
+	unresponsiveCount := t.countUnresponsiveShards(g)
+	for index, settings := range g.shardSettings {
+		if settings.IsDisabled && index < g.ShardCount {
+			info.DisabledCount++
+			info.UnownedCount -= uint32(codec.EncodeBool(!g.isHeld(index)))
+			unresponsiveCount -= uint32(codec.EncodeBool(t.hasUnresponsiveOwner(g, index)))
+		}
+	}
+	for index := range t.iterateFailingShards(g) {
+		info.FailingShardCount++
+		info.UnownedCount -= uint32(codec.EncodeBool(!g.isHeld(index)))
+	}
+	info.UnservedCount = info.UnownedCount + info.FailingShardCount + unresponsiveCount
+}
+
+// countUnresponsiveShards counts the shards below the shard count whose owner is unresponsive.
+func (t *Table) countUnresponsiveShards(g *group) (shardCount uint32) {
+	for _, w := range g.workers {
+		if w.heldCount > 0 && t.isUnresponsive(w.session) {
+			shardCount += w.heldCount
+		}
+	}
+	for index := g.ShardCount; shardCount > 0 && index < g.getIndexLimit(); index++ {
+		shardCount -= uint32(codec.EncodeBool(t.hasUnresponsiveOwner(g, index)))
+	}
+	return shardCount
+}
+
+// unservedFinder finds the shards of a group that may be unserved, one block at a time.
+type unservedFinder struct {
+	// failingByBlock has the bits of the failing shards, by the index of their block.
+	failingByBlock map[uint32]uint64
+	// isUnresponsive is indexed by the reference of a session. It ends with the last one that is true.
+	isUnresponsive []bool
+}
+
+func (t *Table) newUnservedFinder(g *group) *unservedFinder {
+	f := &unservedFinder{failingByBlock: map[uint32]uint64{}}
+	for index := range t.iterateFailingShards(g) {
+		f.failingByBlock[index/ShardsPerBlock] |= getShardBit(index)
+	}
+	for _, w := range g.workers {
+		if w.heldCount > 0 && t.isUnresponsive(w.session) {
+			f.isUnresponsive = append(f.isUnresponsive, make([]bool, max(int(w.session)+1-len(f.isUnresponsive), 0))...)
+			f.isUnresponsive[w.session] = true
+		}
+	}
+	return f
+}
+
+// findCandidates returns the bits of the unserved shards of a block, and possibly of disabled and removed ones.
+func (f *unservedFinder) findCandidates(block *shardBlock, blockIndex uint32) uint64 {
+	candidates := ^block.held | f.failingByBlock[blockIndex]
+	if len(f.isUnresponsive) == 0 || block.owners == nil {
+		return candidates
+	}
+	for offset, owner := range block.owners {
+		if int(owner) < len(f.isUnresponsive) && f.isUnresponsive[owner] {
+			candidates |= 1 << offset
+		}
+	}
+	return candidates
+}
+
+// iterateCandidates yields, in order from firstIndex on, the shards that may match filter, and those whose locks have
+// not been scanned yet.
+func (t *Table) iterateCandidates(g *group, filter wire.ListShards_Filter, firstIndex uint32) iter.Seq[uint32] {
+	var unserved *unservedFinder
+	if filter == wire.ListShards_UNSERVED {
+		unserved = t.newUnservedFinder(g)
+	}
+	return func(yield func(uint32) bool) {
+		for blockIndex := firstIndex / ShardsPerBlock; int(blockIndex) < len(g.blocks); blockIndex++ {
+			block, start := &g.blocks[blockIndex], blockIndex*ShardsPerBlock
+			existing, candidates := getMaskBelow(start, g.ShardCount), block.held
+			if unserved != nil {
+				candidates = existing & unserved.findCandidates(block, blockIndex)
+			} else if filter == wire.ListShards_ALL {
+				candidates |= existing
+			}
+			candidates |= existing &^ getMaskBelow(start, g.scannedCount)
+			for candidates &^= getMaskBelow(start, firstIndex); candidates != 0; candidates &= candidates - 1 {
+				if !yield(start + uint32(bits.TrailingZeros64(candidates))) {
+					return
+				}
+			}
+		}
+	}
+}
