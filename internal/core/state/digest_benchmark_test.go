@@ -10,7 +10,7 @@ import (
 
 // BenchmarkDigest measures, with a million files, what an upgrade adds to Open and a verification to a snapshot.
 func BenchmarkDigest(b *testing.B) {
-	path, _ := prepareDirectory(b, newDispatchLoad(*steadyFileCount, *steadySessionCount))
+	path, _ := prepareDirectory(b, newDispatchLoad(referenceFleet.applyFlags()))
 	l := openSteadyReplica(b, path)
 	defer l.directory.Close()
 	b.Run("upgrade", func(b *testing.B) {

@@ -13,22 +13,33 @@ import (
 
 const (
 	dispatchDirectory = "/drill/tasks/1"
-	gatewayCount      = 4
 	jobHoldTime       = 250 * time.Millisecond
 	renewalInterval   = 4 * time.Second
-	// A worker has sessionsPerWorker sessions. The first one identifies its writes.
-	sessionsPerWorker = 8
 )
 
-// dispatchLoad generates the requests of drills/rookline.drill, as one of four gateways sees them. The token of
+// fleetSize describes a load. Its counts of files and sessions are multiples of 1,000.
+type fleetSize struct {
+	fileCount, sessionCount int
+	// The first of a worker's sessionsPerWorker sessions identifies its writes.
+	sessionsPerWorker, gatewayCount int
+	// rateFactor multiplies the rates of the reference load.
+	rateFactor float64
+	// A quarter of the sessions share the groupShardCount shards of one group, which do not move.
+	groupShardCount int
+	// Every command has caller and secret, which may be nil.
+	caller *logwire.Caller
+	secret []byte
+}
+
+// dispatchLoad generates the requests of drills/rookline.drill, as one gateway sees them. The token of
 // each command is its expected outcome, as getOutcome returns it.
 type dispatchLoad struct {
+	fleetSize
 	source *rand.ChaCha8
 	random *rand.Rand
 	ranks  *rand.Zipf
 
 	firstSessionID, firstSequencer, sequencer uint64
-	sessionCount, fileCount                   int
 	// A file's content starts with its version, which is 0 for a preloaded file.
 	versionByPath map[string]uint64
 
@@ -40,15 +51,15 @@ type dispatchLoad struct {
 	reads                               *logwire.CommandBatch
 }
 
-func newDispatchLoad(fileCount, sessionCount int) *dispatchLoad {
+func newDispatchLoad(size fleetSize) *dispatchLoad {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], rand.Uint64())
 	l := &dispatchLoad{
-		source: rand.NewChaCha8(seed), fileCount: fileCount, sessionCount: sessionCount, requestCount: 1,
+		source: rand.NewChaCha8(seed), fleetSize: size, requestCount: 1,
 		versionByPath: map[string]uint64{}, actionsByRound: map[int][]func(){},
 	}
 	l.random = rand.New(l.source)
-	l.ranks = rand.NewZipf(l.random, 1.01, 1, uint64(fileCount-1))
+	l.ranks = rand.NewZipf(l.random, 1.01, 1, uint64(l.fileCount-1))
 	return l
 }
 
@@ -101,12 +112,13 @@ func (l *dispatchLoad) addMutation(sessionID, expected uint64, request *wire.Req
 	if sessionID != 0 {
 		request.Id = &wire.RequestId{SessionId: sessionID, Number: l.requestCount, LowestOutstanding: l.requestCount}
 	}
+	request.SessionSecret = l.secret
 	batch := l.entry.Batches[0]
-	batch.Commands = append(batch.Commands, &logwire.Command{Token: expected, Request: request})
+	batch.Commands = append(batch.Commands, &logwire.Command{Token: expected, Caller: l.caller, Request: request})
 }
 
 func (l *dispatchLoad) addWrite(operation *wire.FileOperation, conditions ...*wire.Condition) {
-	sessionID := l.firstSessionID + uint64(l.random.IntN(l.sessionCount/sessionsPerWorker)*sessionsPerWorker)
+	sessionID := l.firstSessionID + uint64(l.random.IntN(l.sessionCount/l.sessionsPerWorker)*l.sessionsPerWorker)
 	transaction := &wire.Transaction{Conditions: conditions, Operations: []*wire.FileOperation{operation}}
 	l.addMutation(sessionID, 0, &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
 }
@@ -184,9 +196,9 @@ func (l *dispatchLoad) startJob(isContended bool) {
 func (l *dispatchLoad) renewWorker() {
 	l.renewedCount++
 	renewal := &wire.RenewSessions{Number: uint64(l.renewedCount)}
-	for index := range sessionsPerWorker {
+	for index := range l.sessionsPerWorker {
 		renewal.SessionIds = append(renewal.SessionIds,
-			l.firstSessionID+uint64((l.renewedCount*sessionsPerWorker+index)*7919%l.sessionCount))
+			l.firstSessionID+uint64((l.renewedCount*l.sessionsPerWorker+index)*7919%l.sessionCount))
 	}
 	l.addMutation(0, 0, &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}})
 }
@@ -213,17 +225,19 @@ func (l *dispatchLoad) generateArrivals(ratePerSecond float64, arrive func()) {
 }
 
 // generateRound returns the next entry, and the reads that follow it.
-func (l *dispatchLoad) generateRound(rateFactor float64) (*logwire.Entry, *logwire.CommandBatch) {
+func (l *dispatchLoad) generateRound() (*logwire.Entry, *logwire.CommandBatch) {
+	rateFactor := l.rateFactor
 	l.roundIndex++
 	l.entry, l.reads = &logwire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()},
 		new(logwire.CommandBatch)
-	l.entry.Batches = []*logwire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%gatewayCount)}}
+	l.entry.Batches = []*logwire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%l.gatewayCount)}}
 	for _, action := range l.actionsByRound[l.roundIndex] {
 		action()
 	}
 	delete(l.actionsByRound, l.roundIndex)
 	for time.Duration(
-		l.renewedCount*sessionsPerWorker)*renewalInterval < time.Duration(l.roundIndex*l.sessionCount)**roundInterval {
+		l.renewedCount*l.sessionsPerWorker)*renewalInterval < time.Duration(
+		l.roundIndex*l.sessionCount)**roundInterval {
 		l.renewWorker()
 	}
 	l.generateArrivals(*steadyWriteRate, func() { l.putFile(formatDatasetPath(l.random.IntN(l.fileCount)), 256) })
@@ -233,7 +247,7 @@ func (l *dispatchLoad) generateRound(rateFactor float64) (*logwire.Entry, *logwi
 	l.generateArrivals(rateFactor*1600, func() { l.startJob(false) })
 	l.generateArrivals(rateFactor*200, func() { l.startJob(true) })
 	l.generateArrivals(*steadyReadRate, func() { l.readFile(formatDatasetPath(l.random.IntN(l.fileCount))) })
-	rateFactor /= gatewayCount
+	rateFactor /= float64(l.gatewayCount)
 	l.generateArrivals(rateFactor*11250, func() { l.readFile(l.drawDatasetPath()) })
 	l.generateArrivals(rateFactor*750, func() { l.readFile(formatTaskPath("state", l.drawShard())) })
 	l.generateArrivals(rateFactor*1500,

@@ -3,6 +3,9 @@ package state
 import (
 	"fmt"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -13,6 +16,11 @@ func formatShardPath(index int) string { return fmt.Sprint("/dispatch/shards/", 
 // populateFleet creates sessionCount sessions, of which every two hold and wait for one lock. It
 // returns the first session ID. sessionCount is a multiple of populateBatchSize.
 func populateFleet(h *harness, sessionCount int) uint64 {
+	return populateFleetAs(h, sessionCount, nil, nil)
+}
+
+// populateFleetAs is populateFleet for sessions that belong to caller and have secret.
+func populateFleetAs(h *harness, sessionCount int, caller *logwire.Caller, secret []byte) uint64 {
 	firstID := h.tx.Header.SessionID + 1
 	for start := 0; start < sessionCount; start += populateBatchSize {
 		var requests []*wire.Request
@@ -26,7 +34,12 @@ func populateFleet(h *harness, sessionCount int) uint64 {
 				Name: fmt.Sprint("worker-", index), Nonce: fmt.Appendf(nil, "%016d", index),
 			}), acquire)
 		}
-		h.requireSuccess(requests...)
+		for _, request := range requests {
+			request.SessionSecret = secret
+		}
+		for _, response := range h.applyLogEntry(newLogEntry(caller, requests...)) {
+			require.Nil(h.t, response.Error)
+		}
 		h.events = nil
 	}
 	return firstID

@@ -15,21 +15,30 @@ const largeGroupPath = "/large"
 
 // newLargeGroup gives each of workerCount workers every workerCount-th shard. It returns their session IDs.
 func newLargeGroup(h *harness, shardCount, workerCount int) (sessionIDs []uint64) {
-	require.Nil(h.t, h.setShardCount("", largeGroupPath, uint32(shardCount)))
 	for index := range workerCount {
 		sessionIDs = append(sessionIDs, h.openSession(fmt.Sprint("worker-", index)))
-		h.requireSuccess(newRequest(&wire.JoinGroup{Path: largeGroupPath, SessionId: sessionIDs[index]}))
+	}
+	assignLargeGroup(h, shardCount, sessionIDs, nil)
+	return sessionIDs
+}
+
+// assignLargeGroup is newLargeGroup for existing sessions, which have secret.
+func assignLargeGroup(h *harness, shardCount int, sessionIDs []uint64, secret []byte) {
+	require.Nil(h.t, h.setShardCount("", largeGroupPath, uint32(shardCount)))
+	for _, id := range sessionIDs {
+		join := newRequest(&wire.JoinGroup{Path: largeGroupPath, SessionId: id})
+		join.SessionSecret = secret
+		h.requireSuccess(join)
 	}
 	request := &wire.AssignShards{Path: largeGroupPath, Epoch: h.readGroupEpoch(largeGroupPath)}
 	for index := range shardCount {
-		assignment := &wire.ShardAssignment{Index: uint32(index), SessionId: sessionIDs[index%workerCount]}
+		assignment := &wire.ShardAssignment{Index: uint32(index), SessionId: sessionIDs[index%len(sessionIDs)]}
 		request.Assignments = append(request.Assignments, assignment)
 		if len(request.Assignments) == wire.MaxAssignmentsPerCommand || index == shardCount-1 {
 			h.requireSuccess(newRequest(request))
 			request.Epoch, request.Assignments, h.events = h.Position().Index, nil, nil
 		}
 	}
-	return sessionIDs
 }
 
 // makeUnresponsive lets over half a lease pass, after which only the sessions with renewedIDs renew.

@@ -30,20 +30,38 @@ import (
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
-// The flags of BenchmarkSteadyState.
+// The flags of BenchmarkSteadyState and BenchmarkLargeFleet. The first three keep the size of the load if they are 0.
 var (
-	steadyFileCount    = flag.Int("file-count", 1_000_000, "number of files, a multiple of 1000")
-	steadySessionCount = flag.Int("session-count", 46_000, "number of sessions, a multiple of 1000")
-	steadyRateFactor   = flag.Float64("rate-factor", 5, "multiple of the reference rates")
+	steadyFileCount    = flag.Int("file-count", 0, "number of files, a multiple of 1000")
+	steadySessionCount = flag.Int("session-count", 0, "number of sessions, a multiple of 1000")
+	steadyRateFactor   = flag.Float64("rate-factor", 0, "multiple of the reference rates")
 	steadyWriteRate    = flag.Float64("write-rate", 0,
 		"additional overwrites of 256 bytes per second, of uniformly drawn files")
 	steadyReadRate    = flag.Float64("read-rate", 0, "additional reads per second, of uniformly drawn files")
 	steadyDuration    = flag.Duration("load-duration", 30*time.Second, "duration of the load")
 	roundInterval     = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
+	hasColdPageCache  = flag.Bool("cold-page-cache", false, "evict the state from the page cache before the load")
 	steadyProfilePath = flag.String("load-profile", "", "file for a CPU profile of the load")
 	preloadPath       = flag.String("preload-directory", "",
-		"data directory that keeps the preloaded files for later runs")
+		"data directory that keeps the preloaded files for later runs, on the file system of TMPDIR")
 )
+
+var (
+	referenceFleet = fleetSize{
+		fileCount: 1_000_000, sessionCount: 46_000, sessionsPerWorker: 8, gatewayCount: 4, rateFactor: 5,
+	}
+	largeFleet = fleetSize{
+		fileCount: 10_000_000, sessionCount: 200_000, sessionsPerWorker: 2, gatewayCount: 24, rateFactor: 5,
+		groupShardCount: 1_000_000,
+		caller:          &logwire.Caller{Principal: "fleet-worker"}, secret: []byte("0123456789abcdef"),
+	}
+)
+
+func (s fleetSize) applyFlags() fleetSize {
+	s.fileCount, s.sessionCount = cmp.Or(*steadyFileCount, s.fileCount), cmp.Or(*steadySessionCount, s.sessionCount)
+	s.rateFactor = cmp.Or(*steadyRateFactor, s.rateFactor)
+	return s
+}
 
 // crashingFS creates no file once isCrashed is set, so that Close cannot flush.
 type crashingFS struct {
@@ -98,14 +116,26 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 		require.NoError(b, r.directory.Close())
 	}
 	if preloaded != path {
-		require.NoError(b, exec.Command("cp", "--archive", preloaded, path).Run())
-		require.NoError(b, exec.Command("sync", "--file-system", path).Run())
+		// Hard links suffice: the store only appends to a file, and Open drops what its manifest does not cover.
+		require.NoError(b, exec.Command("cp", "--archive", "--link", preloaded, path).Run())
 		require.NoError(b, os.Remove(filepath.Join(path, "lockcell.lock")))
 	}
 	r := openSteadyReplica(b, path)
 	r.createFiles(load, load.sessionCount/2, func(index int) string { return formatTaskPath("state", index) })
 	load.firstSequencer = r.tx.Header.Sequencer + 1
-	load.firstSessionID = populateFleet(r.harness, load.sessionCount)
+	if load.caller != nil {
+		const permissions = wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock
+		rule := &wire.AclRule{Path: "/", Principal: load.caller.Principal, Permissions: permissions}
+		r.requireSuccess(newRequest(&wire.SetAcl{Rule: rule}))
+	}
+	load.firstSessionID = populateFleetAs(r.harness, load.sessionCount, load.caller, load.secret)
+	if load.groupShardCount > 0 {
+		var workerIDs []uint64
+		for offset := 0; offset < load.sessionCount; offset += 4 {
+			workerIDs = append(workerIDs, load.firstSessionID+uint64(offset))
+		}
+		assignLargeGroup(r.harness, load.groupShardCount, workerIDs, load.secret)
+	}
 	load.sequencer = r.tx.Header.Sequencer
 	require.NoError(b, r.directory.Close())
 	return path, r.Position().Index
@@ -113,9 +143,9 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 
 // roundFile holds the encoded rounds of a load, so that their generation costs the measurement no CPU time or memory.
 type roundFile struct {
-	file                     *os.File
-	reader                   *bufio.Reader
-	roundCount, commandCount int
+	file                                 *os.File
+	reader                               *bufio.Reader
+	roundCount, commandCount, entryBytes int
 	// firstIndex is the log index of the first round.
 	firstIndex uint64
 }
@@ -127,8 +157,9 @@ func writeRounds(b *testing.B, load *dispatchLoad, firstIndex uint64) *roundFile
 	b.Cleanup(func() { require.NoError(b, file.Close()) })
 	rounds := &roundFile{file: file, roundCount: int(*steadyDuration / *roundInterval), firstIndex: firstIndex}
 	for range rounds.roundCount {
-		entry, reads := load.generateRound(*steadyRateFactor)
+		entry, reads := load.generateRound()
 		rounds.commandCount += len(entry.Batches[0].Commands)
+		rounds.entryBytes += entry.SizeVT()
 		for _, message := range []wire.Message{entry, reads} {
 			_, err := file.Write(wire.AppendMessage(binary.AppendUvarint(nil, uint64(message.SizeVT())), message))
 			require.NoError(b, err)
@@ -161,10 +192,21 @@ func (r *steadyReplica) applyRound(index uint64, encoded []byte) error {
 	return err
 }
 
+// readThreadTime returns the CPU time of the calling thread.
+func readThreadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+	return time.Duration(now.Nano())
+}
+
+// runLoad reports as apply-cores the part of the time that Apply takes, which bounds the rate of a member. That
+// includes its waits for the disk, a flush or a core. apply-cpu-cores omits them.
 func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	b.Helper()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	applyTimes := make([]time.Duration, 0, rounds.roundCount)
-	var applyTime, readTime time.Duration
+	var applyTime, applyCPUTime, readTime time.Duration
 	var readCount int
 	rounds.rewind()
 	loadStart := time.Now()
@@ -172,9 +214,10 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 		entry, reads := rounds.readMessage(b), new(logwire.CommandBatch)
 		decodeErr := reads.UnmarshalVTUnsafe(rounds.readMessage(b))
 		time.Sleep(time.Duration(roundIndex)**roundInterval - time.Since(loadStart))
-		applyStart := time.Now()
+		applyStart, cpuTimeBefore := time.Now(), readThreadTime()
 		err := r.applyRound(rounds.firstIndex+uint64(roundIndex), entry)
 		readStart := time.Now()
+		applyCPUTime += readThreadTime() - cpuTimeBefore
 		for _, read := range reads.Commands {
 			if response := r.Read(read.Request, nil); getOutcome(response) != read.Token {
 				err = fmt.Errorf("%v returned %v, expected outcome %d", read.Request, response, read.Token)
@@ -189,6 +232,10 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	}
 	slices.Sort(applyTimes)
 	b.ReportMetric(time.Since(loadStart).Seconds(), "load-s")
+	b.ReportMetric(applyTime.Seconds()/steadyDuration.Seconds(), "apply-cores")
+	b.ReportMetric(applyCPUTime.Seconds()/steadyDuration.Seconds(), "apply-cpu-cores")
+	b.ReportMetric(float64(rounds.commandCount)/steadyDuration.Seconds(), "commands/s")
+	b.ReportMetric(float64(rounds.entryBytes)/1e6/steadyDuration.Seconds(), "log-MB/s")
 	b.ReportMetric(applyTime.Seconds()*1e6/float64(rounds.commandCount), "us/command")
 	b.ReportMetric(readTime.Seconds()*1e6/float64(max(readCount, rounds.roundCount)), "us/read")
 	b.ReportMetric(applyTimes[len(applyTimes)-1].Seconds()*1e3, "max-apply-ms")
@@ -235,10 +282,35 @@ func reportUsage(b *testing.B, run func()) {
 
 // BenchmarkSteadyState runs a multiple of the reference load in real time on a data directory, from empty caches,
 // and checks every response. It then restarts as after a crash. Run it alone, with -benchtime 1x.
-func BenchmarkSteadyState(b *testing.B) {
-	load := newDispatchLoad(*steadyFileCount, *steadySessionCount)
+func BenchmarkSteadyState(b *testing.B) { runSteadyLoad(b, referenceFleet.applyFlags()) }
+
+// BenchmarkLargeFleet is BenchmarkSteadyState for 100,000 workers and 10,000,000 files, which take 10 GB of disk.
+// It shows whether one log is enough: see journal/one-log.md.
+func BenchmarkLargeFleet(b *testing.B) { runSteadyLoad(b, largeFleet.applyFlags()) }
+
+// evictFromPageCache takes a directory whose files are synced.
+func evictFromPageCache(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	})
+}
+
+func runSteadyLoad(b *testing.B, size fleetSize) {
+	b.Helper()
+	load := newDispatchLoad(size)
 	path, appliedIndex := prepareDirectory(b, load)
 	rounds := writeRounds(b, load, appliedIndex+1)
+	if *hasColdPageCache {
+		require.NoError(b, evictFromPageCache(path))
+	}
 	r := openSteadyReplica(b, path)
 	reportUsage(b, func() { r.runLoad(b, rounds) })
 	b.ReportMetric(0, "ns/op")
