@@ -13,13 +13,11 @@ const populateBatchSize = 1000
 
 func formatShardPath(index int) string { return fmt.Sprint("/dispatch/shards/", index) }
 
-// populateFleet creates sessionCount sessions, of which every two hold and wait for one lock. It
-// returns the first session ID. sessionCount is a multiple of populateBatchSize.
-func populateFleet(h *harness, sessionCount int) uint64 {
-	return populateFleetAs(h, sessionCount, nil, nil)
-}
+// populateFleet creates sessionCount sessions, of which every two hold and wait for one lock.
+// sessionCount is a multiple of populateBatchSize.
+func populateFleet(h *harness, sessionCount int) { populateFleetAs(h, sessionCount, nil, nil) }
 
-// populateFleetAs is populateFleet for sessions that belong to caller and have secret.
+// populateFleetAs is populateFleet for sessions that belong to caller and have secret. It returns the first session ID.
 func populateFleetAs(h *harness, sessionCount int, caller *logwire.Caller, secret []byte) uint64 {
 	firstID := h.tx.Header.SessionID + 1
 	for start := 0; start < sessionCount; start += populateBatchSize {
