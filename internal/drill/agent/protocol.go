@@ -173,6 +173,8 @@ type StartWorkerRequest struct {
 	Index       int
 	Zone        string
 	Credentials Credentials
+	// ThreadCount is the GOMAXPROCS of the process. 0 keeps the default.
+	ThreadCount int
 }
 
 // ExecuteRequest sends an operation to a worker process.

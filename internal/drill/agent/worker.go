@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type WorkerConfig struct {
 	HistoryPath string
 	TLS         system.TLSFiles
 	Options     map[string]string
+	ThreadCount int
 	// AnnouncedZone, unless it is empty, starts each connection.
 	AnnouncedZone string
 }
@@ -42,6 +44,7 @@ func FormatHistoryPath(index int) string {
 func (r *run) startWorkerProcess(ctx context.Context, request StartWorkerRequest) (err error) {
 	name := formatWorkerName(request.Index)
 	config := WorkerConfig{System: r.system.Name(), Options: r.request.ServeOptions}
+	config.ThreadCount = min(request.ThreadCount, runtime.GOMAXPROCS(0))
 	if r.request.AnnouncesZones {
 		config.AnnouncedZone = request.Zone
 	}
@@ -88,6 +91,7 @@ type workerService struct {
 }
 
 func (w *workerService) Open(config WorkerConfig, _ *control.Empty) error {
+	runtime.GOMAXPROCS(config.ThreadCount)
 	selected, err := system.Find(w.systems, config.System)
 	if err != nil {
 		return err

@@ -20,9 +20,11 @@ import (
 
 const (
 	// A machine gets one worker process for each preferredClientsPerProcess, up to one for each core.
-	preferredClientsPerProcess = 750
-	// maxClientsPerProcess keeps a process below 20,000 descriptors while its clients replace both connections.
-	maxClientsPerProcess   = 4000
+	// Processes with one thread need the least CPU; see journal/large-fleet-generator.md.
+	preferredClientsPerProcess = 64
+	// maxClientsPerProcess leaves each client 20 of a process's 20,000 descriptors, because a client keeps the
+	// connections that it opens during an outage. It also bounds the duration of a garbage collection.
+	maxClientsPerProcess   = 1000
 	maxProcessesPerMachine = 256
 	minProcessCount        = 2
 	progressInterval       = 5 * time.Second
@@ -53,6 +55,8 @@ type workerProcess struct {
 	index   int // in workerPool.processes
 	slice   workload.Slice
 	zone    string
+	// threadCount is the process's share of the machine's cores.
+	threadCount int
 
 	mutex sync.Mutex
 	// latest is the newest result, and measured the one at which CPU use was last measured.
@@ -80,8 +84,10 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 	// Consecutive slices are on different machines, so that a small task is spread too.
 	for round := range maxProcessesPerMachine {
 		for _, m := range sliceMachines {
-			if round < pool.roundUpToZones(pool.countProcesses(m, len(sliceMachines)), m, len(sliceMachines)) {
-				pool.processes = append(pool.processes, &workerProcess{machine: m})
+			processCount := pool.roundUpToZones(pool.countProcesses(m, len(sliceMachines)), m, len(sliceMachines))
+			if round < processCount {
+				process := &workerProcess{machine: m, threadCount: max(m.CoreCount/processCount, 1)}
+				pool.processes = append(pool.processes, process)
 			}
 		}
 	}
@@ -140,6 +146,7 @@ func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Gr
 	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
 		request := agent.StartWorkerRequest{Index: p.index, Zone: p.zone, Credentials: credentials}
+		request.ThreadCount = p.threadCount
 		if p.index >= w.sliceCount {
 			request.Credentials = bystanderCredentials
 		}
