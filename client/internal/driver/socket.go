@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -53,12 +54,15 @@ type socket struct {
 // recordSink separates encryption from writing, because a tls.Conn cannot continue after a partial write.
 type recordSink struct {
 	net.Conn
+	plainReader io.Reader
 	// mutex is needed because tls.Conn.Read can write too. Such a record leaves with the next frames.
 	mutex sync.Mutex
 	// isCollecting is set after the handshake. records is nil if there are none.
 	isCollecting bool
 	records      *bytes.Buffer
 }
+
+func (r *recordSink) Read(buffer []byte) (int, error) { return r.plainReader.Read(buffer) }
 
 func (r *recordSink) Write(data []byte) (int, error) {
 	if !r.isCollecting {
@@ -87,7 +91,9 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	if d.config.GetReloadProblem != nil {
 		reloadProblem = d.config.GetReloadProblem()
 	}
-	s, stream := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain), sink: recordSink{Conn: plain}}, plain
+	s := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain)}
+	s.sink.Conn, s.sink.plainReader = plain, nonblocking.NewReader(plain)
+	var stream net.Conn = &s.sink
 	if d.config.TLS != nil {
 		s.secured = tls.Client(&s.sink, d.config.TLS)
 		stream = s.secured

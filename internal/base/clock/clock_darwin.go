@@ -1,6 +1,17 @@
 package clock
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+	"time"
 
-// On macOS this clock advances during system sleep, unlike CLOCK_UPTIME_RAW; see clock_gettime(3).
-const systemClockID = unix.CLOCK_MONOTONIC_RAW
+	"golang.org/x/sys/unix"
+)
+
+// readSystemClock reads a clock that advances during system sleep, unlike CLOCK_UPTIME_RAW; see clock_gettime(3).
+func readSystemClock() time.Duration {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_MONOTONIC_RAW): %v", err))
+	}
+	return time.Duration(reading.Nano())
+}

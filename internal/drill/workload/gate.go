@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"sync"
@@ -44,7 +45,9 @@ func (g *networkGate) dial(ctx context.Context, address string) (net.Conn, error
 	if clock.Now() < g.disconnectedUntil {
 		return nil, errors.Join(errDisconnected, connection.Close())
 	}
-	gated := &gatedConnection{Conn: connection, gate: g, writer: nonblocking.NewWriter(connection)}
+	gated := &gatedConnection{
+		Conn: connection, gate: g, reader: nonblocking.NewReader(connection), writer: nonblocking.NewWriter(connection),
+	}
 	g.connections[gated] = struct{}{}
 	return gated, nil
 }
@@ -77,11 +80,12 @@ func (g *networkGate) waitUntilResumed() {
 type gatedConnection struct {
 	net.Conn
 	gate   *networkGate
+	reader io.Reader
 	writer nonblocking.Writer
 }
 
 func (c *gatedConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
+	byteCount, err := c.reader.Read(buffer)
 	c.gate.waitUntilResumed()
 	return byteCount, err
 }

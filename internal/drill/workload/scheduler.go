@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/network/nonblocking"
 )
 
 // maxSchedulerSleep bounds how long the scheduler takes to notice an earlier end time.
@@ -103,6 +104,7 @@ func (s *scheduler) run() error {
 	}
 	timer := os.NewFile(uintptr(descriptor), "timerfd")
 	defer timer.Close()
+	expirations := nonblocking.NewReader(timer)
 	var expirationCount [8]byte
 	for len(s.events) > 0 {
 		now := clock.Now()
@@ -116,7 +118,7 @@ func (s *scheduler) run() error {
 		if err := unix.TimerfdSettime(descriptor, 0, &timeout, nil); err != nil {
 			return fmt.Errorf("set timerfd: %w", err)
 		}
-		if _, err := timer.Read(expirationCount[:]); err != nil {
+		if _, err := expirations.Read(expirationCount[:]); err != nil {
 			return err
 		}
 	}

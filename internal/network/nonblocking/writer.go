@@ -1,4 +1,4 @@
-// Package nonblocking writes to a socket without waiting for it.
+// Package nonblocking reads and writes sockets with system calls that never wait.
 package nonblocking
 
 import "net"

@@ -22,7 +22,7 @@ func newTCPWriter(socket *net.TCPConn) Writer {
 	}
 	w := &tcpWriter{raw: raw}
 	w.attempt = func(descriptor uintptr) bool {
-		w.byteCount, _ = syscall.Write(int(descriptor), w.data)
+		w.byteCount = writeOnce(descriptor, w.data)
 		return true
 	}
 	return w
@@ -32,5 +32,5 @@ func (w *tcpWriter) TryWrite(data []byte) int {
 	w.data, w.byteCount = data, 0
 	_ = w.raw.Write(w.attempt)
 	w.data = nil
-	return max(w.byteCount, 0)
+	return w.byteCount
 }
