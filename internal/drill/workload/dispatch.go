@@ -103,9 +103,8 @@ func (t *dispatchTask) finishSetup(ctx context.Context) error {
 	if err := t.createFiles(ctx, t.Task.SessionCount/2, t.formatShardStatePath); err != nil {
 		return err
 	}
-	return runConcurrently(ctx, setupConcurrency, t.listLiveWorkers(), func(ctx context.Context, w *worker) error {
-		return t.claimShards(ctx, w, false)
-	})
+	claimRemainingShards := func(ctx context.Context, w *worker) error { return t.claimShards(ctx, w, false) }
+	return runConcurrently(ctx, t.getSetupConcurrency(), t.listLiveWorkers(), claimRemainingShards)
 }
 
 // claimShards returns when each session of w whose claim matches isPreferred is owner or standby.

@@ -160,7 +160,7 @@ func (r *taskRun) closeWorkers(ctx context.Context, workers []*worker) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(setupConcurrency)
+	group.SetLimit(r.getSetupConcurrency())
 	for _, w := range workers {
 		group.Go(func() error {
 			workerContext, cancelWorker := context.WithTimeout(ctx, closeTimeout)

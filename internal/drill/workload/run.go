@@ -19,8 +19,10 @@ const (
 	never = time.Duration(math.MaxInt64)
 
 	// setupTimeout bounds one untimed step, such as the set-up of one worker. It exceeds the grace period.
-	setupTimeout     = 90 * time.Second
-	setupConcurrency = 128
+	setupTimeout = 90 * time.Second
+	// maxSetupConcurrency bounds the untimed steps in flight from one Host, and totalSetupConcurrency those from all.
+	maxSetupConcurrency   = 128
+	totalSetupConcurrency = 2048
 	// closeTimeout bounds the closing of one worker. Its sessions otherwise end by expiry.
 	closeTimeout = 10 * time.Second
 	// retirementDelay lets the operations of a worker whose session expired receive their rejections.
@@ -108,8 +110,12 @@ func newTaskRun(host *Host, prepare *Prepare) (*taskRun, error) {
 	return r, nil
 }
 
+func (r *taskRun) getSetupConcurrency() int {
+	return min(max(totalSetupConcurrency/r.Slice.Count, 1), maxSetupConcurrency)
+}
+
 func (r *taskRun) setUp(ctx context.Context) error {
-	err := runConcurrently(ctx, setupConcurrency, r.Slice.selectIndexes(r.Task.WorkerCount),
+	err := runConcurrently(ctx, r.getSetupConcurrency(), r.Slice.selectIndexes(r.Task.WorkerCount),
 		func(ctx context.Context, index int) error { return r.addWorker(ctx, index, 0) })
 	if err != nil {
 		return err

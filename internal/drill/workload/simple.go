@@ -44,7 +44,7 @@ func (t *simpleTask) finishSetup(ctx context.Context) error {
 		return nil
 	}
 	return t.host.useClient(ctx, &t.Environment, t.Slice, 0, func(client Client) error {
-		return runConcurrently(ctx, setupConcurrency, keys, func(ctx context.Context, key int) error {
+		return runConcurrently(ctx, t.getSetupConcurrency(), keys, func(ctx context.Context, key int) error {
 			file := File{t.formatSharedPath(key), t.contents.generateContent(t.Task.FileBytes)}
 			return ignoreError(client.Put(ctx, Write{File: file, IsCreate: true}), ErrExists)
 		})
