@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/network/nonblocking"
 )
@@ -33,9 +35,20 @@ func newNetworkGate(lifetime context.Context) *networkGate {
 	return &networkGate{lifetime: lifetime, connections: make(map[*gatedConnection]struct{})}
 }
 
+// useWholePortRange makes Linux 6.8 and later select any free ephemeral port. By default it tries all even ports first,
+// which takes 2 ms for each dial once a machine has 14,000 connections to one member.
+func useWholePortRange(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		// The kernel intersects this range, from port 1 without an upper bound, with ip_local_port_range.
+		const portRange = 1
+		// A kernel without the option only dials more slowly.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, portRange)
+	})
+}
+
 func (g *networkGate) dial(ctx context.Context, address string) (net.Conn, error) {
 	g.waitUntilResumed()
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: useWholePortRange}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
