@@ -24,6 +24,12 @@ import (
 // the reconnection after a partition by most of a session lease.
 const connectTimeout = 3500 * time.Millisecond
 
+const (
+	plainReadBufferBytes = 4096
+	// securedReadBufferBytes is small because a tls.Conn already holds the whole record.
+	securedReadBufferBytes = 128
+)
+
 // buffers holds empty buffers, so that an idle socket needs none.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -94,11 +100,12 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	s := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain)}
 	s.sink.Conn, s.sink.plainReader = plain, nonblocking.NewReader(plain)
 	var stream net.Conn = &s.sink
+	readBufferBytes := plainReadBufferBytes
 	if d.config.TLS != nil {
 		s.secured = tls.Client(&s.sink, d.config.TLS)
-		stream = s.secured
+		stream, readBufferBytes = s.secured, securedReadBufferBytes
 	}
-	s.reader = bufio.NewReader(stream)
+	s.reader = bufio.NewReaderSize(stream, readBufferBytes)
 	stopClosing := context.AfterFunc(ctx, s.close)
 	hello := &wire.ServerHello{}
 	_ = framing.Write(stream, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // After an error, the read returns the gateway's reason for closing.
