@@ -62,7 +62,10 @@ type Client interface {
 	Abort()
 }
 
-// Auditor is implemented by the clients of a Driver that records calls.
+// AuditPageTimeout bounds one page of a listing. The whole listing has no timeout, because it grows with the fleet.
+const AuditPageTimeout = setupTimeout
+
+// Auditor is implemented by the clients of a Driver that records calls. Its methods apply AuditPageTimeout.
 type Auditor interface {
 	// ListFiles records every file below directory, and returns the revision of the last page.
 	ListFiles(ctx context.Context, directory string) (revision uint64, err error)

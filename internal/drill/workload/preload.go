@@ -128,8 +128,6 @@ func auditDataset(ctx context.Context, audit *Audit, client Client, auditor Audi
 // auditTasks returns the cell's revision. Only the first slice lists the files and locks of the tasks;
 // the others list an empty directory.
 func auditTasks(ctx context.Context, audit *Audit, auditor Auditor) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
 	directory := formatTasksDirectory(audit.Environment.Prefix)
 	if audit.Slice.Index != 0 {
 		return auditor.ListFiles(ctx, directory+"/empty")

@@ -104,7 +104,9 @@ func (c *nativeClient) CreateFiles(ctx context.Context, files []workload.File) e
 func (c *nativeClient) ListFiles(ctx context.Context, directory string) (uint64, error) {
 	options := client.ListOptions{Recursive: true}
 	for {
-		page, err := c.client.List(ctx, directory, options)
+		pageContext, cancel := context.WithTimeout(ctx, workload.AuditPageTimeout)
+		page, err := c.client.List(pageContext, directory, options)
+		cancel()
 		if err != nil || page.NextPageToken == "" {
 			return uint64(page.Revision), err
 		}
@@ -115,7 +117,9 @@ func (c *nativeClient) ListFiles(ctx context.Context, directory string) (uint64,
 func (c *nativeClient) ListLocks(ctx context.Context, directory string) (heldCount int, err error) {
 	var options client.PageOptions
 	for {
-		page, err := c.client.ListLocks(ctx, directory, options)
+		pageContext, cancel := context.WithTimeout(ctx, workload.AuditPageTimeout)
+		page, err := c.client.ListLocks(pageContext, directory, options)
+		cancel()
 		for _, lock := range page.Entries {
 			heldCount += min(len(lock.Holders), 1)
 		}
