@@ -234,6 +234,25 @@ func TestDrainTimeoutRecordsUnfinishedOperations(t *testing.T) {
 	}
 }
 
+func TestCloseWithoutJoinRecordsUnfinishedOperations(t *testing.T) {
+	const workerCount = 600
+	f := newFixture(t)
+	f.prepareTask(TaskCreateFile, workerCount, "count=1")
+	f.driver.startOutage()
+	f.startTask()
+	require.Eventually(t, func() bool {
+		return f.send(Operation{Progress: &ProgressQuery{}}).InFlightCount == workerCount
+	}, time.Minute, time.Millisecond)
+	f.send(Operation{Close: &Close{TaskID: testTaskID}})
+	f.closeHosts()
+	countByOutcome := map[history.Outcome]int{}
+	require.NoError(t, history.ReadFile(f.historyPath, func(record *history.Record) error {
+		countByOutcome[record.Outcome]++
+		return nil
+	}))
+	require.Equal(t, map[history.Outcome]int{history.OutcomeUnfinished: workerCount}, countByOutcome)
+}
+
 func TestWorkerFaults(t *testing.T) {
 	f := newFixture(t)
 	f.prepareTask(TaskRead, 9, "count=1")

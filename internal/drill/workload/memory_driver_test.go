@@ -51,7 +51,9 @@ func (d *memoryDriver) execute(ctx context.Context, operation func() error) (err
 
 func (d *memoryDriver) Connect(context.Context, ClientConfig) (Client, error) {
 	d.inspectState(func() { d.clientCount++ })
-	return &memoryClient{memoryDriver: d}, nil
+	c := &memoryClient{memoryDriver: d}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	return c, nil
 }
 
 func (d *memoryDriver) removeClaims(path string, isRemoved func(*memoryLock) bool) {
@@ -65,7 +67,21 @@ func (d *memoryDriver) removeClaims(path string, isRemoved func(*memoryLock) boo
 
 type memoryClient struct {
 	*memoryDriver
-	hasEnded bool
+	hasEnded    bool
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// callMutex is held for reading by each call in flight.
+	callMutex sync.RWMutex
+}
+
+// execute fails when the client ends, as the calls of a real client do.
+func (c *memoryClient) execute(ctx context.Context, operation func() error) error {
+	c.callMutex.RLock()
+	defer c.callMutex.RUnlock()
+	callContext, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return c.memoryDriver.execute(callContext, operation)
 }
 
 func (c *memoryClient) Get(ctx context.Context, path string) (content []byte, err error) {
@@ -127,6 +143,9 @@ func (c *memoryClient) Close(context.Context) error {
 }
 
 func (c *memoryClient) Abort() {
+	c.endLifetime()
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
 	c.inspectState(func() {
 		c.hasEnded = true
 		for path := range c.queues {

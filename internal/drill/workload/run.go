@@ -152,8 +152,7 @@ func (r *taskRun) generateLoad(startTime time.Duration) {
 	r.executor.close()
 }
 
-// enforceDrainTimeout ends the timed operations in flight, which are then recorded as unfinished, once
-// no iteration has started for Task.DrainTimeout.
+// enforceDrainTimeout ends the timed operations once no iteration has started for Task.DrainTimeout.
 func (r *taskRun) enforceDrainTimeout(ctx context.Context) {
 	for remaining := r.Task.DrainTimeout; remaining > 0; {
 		if clock.Sleep(ctx, remaining) != nil {
@@ -161,6 +160,11 @@ func (r *taskRun) enforceDrainTimeout(ctx context.Context) {
 		}
 		remaining = time.Duration(r.lastClosedLoopStart.Load()) + r.Task.DrainTimeout - clock.Now()
 	}
+	r.endTimedOperations()
+}
+
+// endTimedOperations ends those in flight, which are recorded as unfinished.
+func (r *taskRun) endTimedOperations() {
 	for _, w := range r.listLiveWorkers() {
 		w.endLoad()
 	}
@@ -197,6 +201,7 @@ func (r *taskRun) close(ctx context.Context) {
 	r.mutex.Unlock()
 	r.scheduler.endAt(0)
 	r.endBackground()
+	r.endTimedOperations()
 	r.closeWorkers(ctx, r.listLiveWorkers())
 	r.background.Wait()
 	if wasStarted {
