@@ -122,6 +122,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## The drill
 
 - [load-generator](load-generator.md): An open-loop load from thousands of independent clients.
+- [large-fleet-generator](large-fleet-generator.md): A load generator for 100,000 workers.
 - [checker](checker.md): How histories of millions of operations are checked.
 - [drill-scripts](drill-scripts.md): Scripts are validated before they run.
 - [drill-agents](drill-agents.md): One runner serves one machine and many.
@@ -138,6 +139,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [peer-comparison](peer-comparison.md): The method of the comparison with etcd and ZooKeeper.
 - [benchmark-series](benchmark-series.md): Two series of that comparison, and which one the manual shows.
 - [real-machines](real-machines.md): Power loss, slow disks and clock steps on five machines.
+- [baseline-at-scale](baseline-at-scale.md): Where the time goes in `65b3af6` on many machines.
 - [thousand-machines](thousand-machines.md): The drill on 1,000 machines.
 - [hundred-thousand-connections](hundred-thousand-connections.md): A cell with 100,000 connections.
 - [bursts](bursts.md): A whole fleet acts at once.
