@@ -1204,6 +1204,7 @@ components:
           description: Sending the same request again is safe and may succeed.
           type: boolean
         sequencer: { $ref: "#/components/schemas/Uint64" } # the existing grant, with already_held
+        oldest_revision: { $ref: "#/components/schemas/Uint64" } # the lowest after_revision, with history_compacted
 
     Revision:
       type: object

@@ -88,6 +88,9 @@ type Error struct {
 	// Revision is the revision at which the cell rejected the request, or 0. After [ErrNotFound], a
 	// watch from this revision sees the file's creation.
 	Revision Revision
+	// OldestRevision is the lowest revision after which a watch can start, with [ErrHistoryCompacted].
+	// It is 0 if the watch failed for another reason than the age of its cursor.
+	OldestRevision Revision
 
 	class, reason, cause error
 }
@@ -112,11 +115,12 @@ func convertFailure(failure *clientcore.Failure) error {
 	}
 	code := failure.Reply.GetCode()
 	e := &Error{
-		Message:   describeFailure(failure),
-		Sequencer: Sequencer(failure.Reply.GetSequencer()),
-		Revision:  Revision(failure.Revision),
-		class:     ErrRejected,
-		cause:     failure.Cause,
+		Message:        describeFailure(failure),
+		Sequencer:      Sequencer(failure.Reply.GetSequencer()),
+		Revision:       Revision(failure.Revision),
+		OldestRevision: Revision(failure.Reply.GetOldestRevision()),
+		class:          ErrRejected,
+		cause:          failure.Cause,
 	}
 	switch {
 	case failure.Outcome == clientcore.Rejected:

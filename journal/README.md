@@ -28,6 +28,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [lease-extension](lease-extension.md): An outage extends the leases by its own duration.
 - [session-secrets](session-secrets.md): Acting as a session needs its secret.
 - [watch-delivery](watch-delivery.md): Watches and lock waits need no goroutine each.
+- [oldest-revision](oldest-revision.md): A compacted watch names the oldest revision.
 - [open-reads-under-lag](open-reads-under-lag.md): Watches and lock waits continue while every backup lags.
 
 ## The state machine and storage

@@ -116,6 +116,9 @@ func describeError(command *cobra.Command, err error) errorReport {
 		kind := failureKinds[code]
 		report.Code, report.Retryable = code.Name(), code.IsRetryable()
 		report.exitCode, report.Hint = cmp.Or(kind.exitCode, exitFailure), kind.hint
+		if remote, ok := errors.AsType[*client.Error](err); ok {
+			report.OldestRevision = apijson.Uint64(remote.OldestRevision)
+		}
 		if flag := command.Flag("tls-cert"); code == wire.Code_PERMISSION_DENIED && flag != nil && !flag.Changed {
 			report.Hint = "Run the command as the cell's user, give the cell TLS with 'lockcell cert', or pass --insecure to both."
 		}

@@ -146,3 +146,16 @@ func TestEmptyVariableRemovesNoGuard(t *testing.T) {
 	}
 	require.Equal(t, "kept", runner.getOutput("get", "/a"))
 }
+
+// The command line takes the field from the error of the Go client.
+func TestCompactedWatchNamesTheOldestRevision(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/a", "")
+	result := runner.run("watch", "/a", "--after-revision=1", "--json")
+	result.requireExit(exitFailure, "history_compacted")
+	report := parseOutput[apijson.Error](t, result.stderr)
+	require.NotZero(t, report.OldestRevision)
+	oldest := uint64(report.OldestRevision)
+	runner.run("watch", "/a", fmt.Sprint("--after-revision=", oldest-1)).requireExit(exitFailure, fmt.Sprint(oldest))
+	require.Contains(t, runner.getOutput("watch", "/a", "--count=1", fmt.Sprint("--after-revision=", oldest)), "created")
+}

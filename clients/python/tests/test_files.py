@@ -82,3 +82,14 @@ def test_tls(cell: LocalCell) -> None:
 def test_invalid_endpoints(endpoints: str | list[str]) -> None:
     with pytest.raises(ValueError, match="endpoint"):
         lockcell.Client(endpoints)
+
+
+def test_compacted_watch_names_the_oldest_revision(client: lockcell.Client) -> None:
+    revision = client.put("/a", "")
+    with pytest.raises(lockcell.HistoryCompactedError) as raised:
+        client.watch("/a", after_revision=1)
+    oldest_revision = raised.value.oldest_revision
+    assert oldest_revision is not None
+    assert str(oldest_revision) in str(raised.value)
+    with client.watch("/a", after_revision=oldest_revision) as watch:
+        assert next(watch).revision == revision

@@ -42,7 +42,8 @@ func (g *Gateway) maybeLoadHistory() {
 		var failure *wire.Error
 		switch lastRevision = min(lastRevision, served.confirmedRevision); {
 		case errors.Is(err, state.ErrCompacted):
-			failure, lastRevision = compactedError, served.machine.GetCompactedRevision()
+			lastRevision = served.machine.GetCompactedRevision()
+			failure = newCompactedError(lastRevision)
 		case err != nil:
 			failure = wire.NewError(wire.Code_UNAVAILABLE, "watch interrupted: %v", err)
 		case lastRevision <= afterRevision || served.machine != g.machine:

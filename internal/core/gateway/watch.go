@@ -17,7 +17,13 @@ const (
 
 const resumeAdvice = "read the current state and watch from its revision"
 
-var compactedError = wire.NewError(wire.Code_HISTORY_COMPACTED, "the watch cursor is older than the retained history; "+resumeAdvice)
+func newCompactedError(oldestRevision uint64) *wire.Error {
+	failure := wire.NewError(wire.Code_HISTORY_COMPACTED,
+		"the watch cursor is older than the retained history, whose oldest revision is %d; "+resumeAdvice,
+		oldestRevision)
+	failure.OldestRevision = oldestRevision
+	return failure
+}
 
 // watchCall has a cursor and no queue of events: it reads the history at its client's pace.
 type watchCall struct {
@@ -140,8 +146,8 @@ func (w *watchCall) start(g *Gateway, cellRevision uint64) {
 	w.isStarted, w.cursor, w.mirror.revision = true, cmp.Or(w.cursor, cellRevision), cellRevision
 	if w.authorizedIndex = g.confirmedIndex; w.cursor > cellRevision {
 		g.failOpenRead(w, wire.NewError(wire.Code_HISTORY_COMPACTED, "after_revision %d is ahead of the cell's revision %d; "+resumeAdvice, w.cursor, cellRevision))
-	} else if w.cursor < g.machine.GetCompactedRevision() {
-		g.failOpenRead(w, compactedError)
+	} else if oldestRevision := g.machine.GetCompactedRevision(); w.cursor < oldestRevision {
+		g.failOpenRead(w, newCompactedError(oldestRevision))
 	}
 }
 

@@ -105,6 +105,8 @@ func TestStalledWatchesAreBoundedAndLearnOfCompaction(t *testing.T) {
 	stalled.isStalled = false
 	h.runUntilIdle()
 	require.Equal(t, watchCount, stalled.countResponses(wire.Code_HISTORY_COMPACTED))
+	lastResponse := stalled.responses[len(stalled.responses)-1]
+	require.Equal(t, h.machine.GetCompactedRevision(), lastResponse.GetError().GetOldestRevision())
 }
 
 func TestLargeBatchIsSplitBetweenRevisions(t *testing.T) {

@@ -39,6 +39,8 @@ type Error struct {
 	Retryable bool `json:"retryable"`
 	// Sequencer is the existing grant of the session, for the code already_held.
 	Sequencer Uint64 `json:"sequencer,omitempty"`
+	// OldestRevision is the lowest cursor from which a watch can start, for the code history_compacted.
+	OldestRevision Uint64 `json:"oldest_revision,omitempty"`
 }
 
 // NewError converts failure. isIdempotent says that a second copy of the request cannot take effect
@@ -46,10 +48,11 @@ type Error struct {
 func NewError(failure *wire.Error, isIdempotent bool) Error {
 	code := failure.GetCode()
 	return Error{
-		Code:      code.Name(),
-		Message:   failure.GetMessage(),
-		Retryable: code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN && isIdempotent,
-		Sequencer: Uint64(failure.GetSequencer()),
+		Code:           code.Name(),
+		Message:        failure.GetMessage(),
+		Retryable:      code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN && isIdempotent,
+		Sequencer:      Uint64(failure.GetSequencer()),
+		OldestRevision: Uint64(failure.GetOldestRevision()),
 	}
 }
 

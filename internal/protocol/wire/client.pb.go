@@ -2784,9 +2784,11 @@ type Error struct {
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=lockcell.v1.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// ALREADY_HELD: the sequencer of the session's existing grant.
-	Sequencer     uint64 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequencer uint64 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// HISTORY_COMPACTED: the lowest after_revision that a Watch accepts. It is 0 if the cursor was ahead of the cell.
+	OldestRevision uint64 `protobuf:"varint,4,opt,name=oldest_revision,json=oldestRevision,proto3" json:"oldest_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2836,6 +2838,13 @@ func (x *Error) GetMessage() string {
 func (x *Error) GetSequencer() uint64 {
 	if x != nil {
 		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *Error) GetOldestRevision() uint64 {
+	if x != nil {
+		return x.OldestRevision
 	}
 	return 0
 }
@@ -9551,11 +9560,12 @@ const file_client_proto_rawDesc = "" +
 	"failoverUs\x12\x1b\n" +
 	"\tquorum_us\x18\x04 \x01(\rR\bquorumUs\x12\x17\n" +
 	"\async_us\x18\x05 \x01(\rR\x06syncUs\x12\x19\n" +
-	"\bapply_us\x18\x06 \x01(\rR\aapplyUs\"f\n" +
+	"\bapply_us\x18\x06 \x01(\rR\aapplyUs\"\x8f\x01\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
-	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\"\x81\x01\n" +
+	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\x12'\n" +
+	"\x0foldest_revision\x18\x04 \x01(\x04R\x0eoldestRevision\"\x81\x01\n" +
 	"\vTransaction\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.lockcell.v1.ConditionR\n" +

@@ -2227,6 +2227,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRevision))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Sequencer != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequencer))
 		i--
@@ -9187,6 +9192,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.Sequencer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequencer))
+	}
+	if m.OldestRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16266,6 +16274,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequencer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRevision", wireType)
+			}
+			m.OldestRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -35422,6 +35449,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequencer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRevision", wireType)
+			}
+			m.OldestRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -89,7 +90,10 @@ func TestWatchResumesAfterWholeRevisions(t *testing.T) {
 	for _, expectedType := range []string{"file_created", "file_created", "file_deleted"} {
 		require.Equal(t, expectedType, replayed.readEvent().data["type"])
 	}
-	api.send("GET /v1/watch/d?after_revision=1", "").requireError(http.StatusGone, "history_compacted")
+	failure := api.send("GET /v1/watch/d?after_revision=1", "").requireError(http.StatusGone, "history_compacted")
+	oldest := api.openWatch(fmt.Sprint("/d?recursive=true&after_revision=", uint64(failure.OldestRevision)))
+	require.NotZero(t, failure.OldestRevision)
+	require.Equal(t, "file_created", oldest.readEvent().data["type"])
 }
 
 func TestLockWatchSendsEventsAndHeartbeats(t *testing.T) {

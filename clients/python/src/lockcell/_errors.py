@@ -95,9 +95,14 @@ class RequestIdReusedError(RejectedError):
 
 
 class HistoryCompactedError(RejectedError):
-    """The events after the watch's revision are no longer retained. Read the state again."""
+    """The events after the watch's revision are no longer retained. Read the state again.
+
+    `oldest_revision` is the lowest `after_revision` that a watch accepts. It is None if the watch failed for
+    another reason than the age of its revision.
+    """
 
     code = "history_compacted"
+    oldest_revision: int | None = None
 
 
 class UnauthenticatedError(RejectedError):
@@ -130,6 +135,8 @@ def parse_error(body: dict[str, Any]) -> LockcellError:
     """Return the exception for an error body of the HTTP API."""
     error = _ERROR_TYPES.get(body["code"], RejectedError)(body["message"])
     error.code = body["code"]
+    if isinstance(error, HistoryCompactedError) and "oldest_revision" in body:
+        error.oldest_revision = int(body["oldest_revision"])
     return error
 
 
