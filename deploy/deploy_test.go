@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -145,4 +146,13 @@ func TestGitIgnoresTheSecretsOfTheManual(t *testing.T) {
 	for _, path := range []string{"certs/ca.key", "machines/r1/replica.key", "pods/lockcell-0.key", "cell.backup", "drill.token"} {
 		runProgram(t, git, "-C", repository, "-c", "core.excludesFile="+patternsPath, "check-ignore", path)
 	}
+}
+
+// systemd reads an interval of 0 as unset, and then applies the limit of journald.conf.
+func TestUnitSetsALogIntervalThatNoBurstCanFill(t *testing.T) {
+	text := findMatches(t, `(?m)^LogRateLimitIntervalSec=(.*)$`, "systemd/lockcell.service")[0]
+	interval, err := time.ParseDuration(text)
+	require.NoError(t, err)
+	require.Positive(t, interval)
+	require.LessOrEqual(t, interval, time.Microsecond)
 }

@@ -28,3 +28,10 @@ journald, whose default limit is for the whole service.
 Budgets are now exact for each principal, and for changes also for each operation. Eviction turned out to be simple: a limiter that is full
 equals a new one. There is no limit for all principals together, because any such limit lets some displace others; the CA bounds their number.
 A full log queue drops from the principal with the most queued bytes.
+
+## The limit of journald
+
+The unit set `LogRateLimitIntervalSec=0`, because 0 disables the limit in `journald.conf`. For a unit, systemd exports the interval to journald only if
+it is not 0 (`unit_export_log_rate_limit_interval`), so the default stayed in force. A very large `LogRateLimitBurst` is unsafe, because
+`burst_modulate` multiplies it in 32 bits. `journal_ratelimit_test` starts a new count whenever the interval has passed, so the unit now sets 1 µs,
+in which journald cannot receive a burst. `systemd-analyze verify` of systemd 252 shows the setting for 1 µs, and none for 0. A running journald was not tested.
