@@ -363,7 +363,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [Refused handshakes bypassed the dial budget](bug-lead-refused-handshakes-bypass-the-dial-budget.md)
 - [ledger-1: Python clients with TLS and little CPU lose sessions after an outage](bug-ledger-1-python-dials-with-little-cpu.md)
 - [libraries-1, libraries-3: a refused report blocked a worker's retries, releases and drain](bug-libraries-1-refused-reports-block-workers.md)
-- [libraries-2: after COMMAND has survived the lease's SIGTERM, `shards run` replaces its exit code (open)](bug-libraries-2-stale-missed-deadline.md)
+- [libraries-2: after COMMAND has survived the lease's SIGTERM, `shards run` replaced its exit code](bug-libraries-2-stale-missed-deadline.md)
 - [libraries-4: a write lost its guard when the client replaced its internal session](bug-libraries-4-retry-drops-the-file-guard.md)
 - [A load balancer that selected a paused replica blocked the Go client for 15 s](bug-load-balancer-selects-paused-replica.md)
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)

@@ -77,6 +77,8 @@ type shardJob struct {
 	// leaseEnd is the last known end of session's lease, and isLeaseEnding says that owned was revoked for it.
 	leaseEnd      time.Duration
 	isLeaseEnding bool
+	// lastOwnedAt is the latest time at which COMMAND owned a shard under a sufficient lease.
+	lastOwnedAt time.Duration
 	// terminateAt is when COMMAND gets SIGTERM whatever the lease is, and failure is the reason unless the worker drained.
 	terminateAt time.Duration
 	failure     error
@@ -167,7 +169,7 @@ func (j *shardJob) run(command *exec.Cmd) (err error) {
 			j.scheduleTermination(exitTimeout, j.worker.Err())
 		case <-j.process.Done():
 			result, err := j.process.Wait()
-			if err == nil && result.Status != 0 && !result.MissedDeadline {
+			if err == nil && result.Status != 0 && !j.isEndedByDeadline(result) {
 				j.reportCrash()
 			}
 			return j.convertResult(result, err)
@@ -217,6 +219,7 @@ func (j *shardJob) maybeOfferShard(call *handlerCall) {
 			return
 		}
 	}
+	j.lastOwnedAt = clock.Now()
 	delete(j.waiting, call)
 	delete(j.preparations, call.Index)
 	j.pipes.sendMessage(shardMessage{Type: messageAcquired, Index: call.Index, Lock: call.Path, Sequencer: apijson.Uint64(call.Sequencer)})
@@ -280,6 +283,9 @@ func (j *shardJob) handleTick() {
 			j.revokeShard(call)
 		}
 	}
+	if len(j.owned) > 0 && !j.isLeaseEnding {
+		j.lastOwnedAt = clock.Now()
+	}
 	j.updateSupervisor(0)
 	for call := range j.waiting {
 		j.maybeOfferShard(call)
@@ -323,6 +329,19 @@ func (j *shardJob) updateLeaseEnd() {
 	}
 }
 
+// isEndedByDeadline distinguishes a COMMAND that a deadline has ended from one that survived the SIGTERM and got shards
+// again. The exit can follow that grant and still be the answer to the signal. It counts as such if it has the status
+// of a shutdown and comes within j.releaseTimeout.
+func (j *shardJob) isEndedByDeadline(result *supervisor.Result) bool {
+	if !result.MissedDeadline || j.failure != nil {
+		return result.MissedDeadline
+	}
+	survivedFor := j.lastOwnedAt - result.MissedDeadlineAt
+	isShutdown := result.Status == 0 || supervisor.IsEndedBySIGTERM(result.Status) ||
+		result.Status.Signal() == syscall.SIGKILL
+	return survivedFor <= 0 || isShutdown && survivedFor < j.releaseTimeout
+}
+
 func (j *shardJob) convertResult(result *supervisor.Result, err error) error {
 	switch {
 	case err != nil:
@@ -331,9 +350,9 @@ func (j *shardJob) convertResult(result *supervisor.Result, err error) error {
 		return j.failure
 	case j.isHandingOver && len(j.owned) == 0 && result.IsEndedByStopSignal():
 		return nil // The signal ended a wrapper, such as a shell, and its children have released every shard.
-	case result.MissedDeadline && clock.Now() >= j.terminateAt:
+	case j.isEndedByDeadline(result) && clock.Now() >= j.terminateAt:
 		return nil // COMMAND released every shard, but did not exit at the end of its input.
-	case result.MissedDeadline && (!j.isDraining || len(j.owned) > 0): // COMMAND can survive SIGTERM, and drain later.
+	case j.isEndedByDeadline(result) && (!j.isDraining || len(j.owned) > 0): // COMMAND can survive SIGTERM and drain.
 		lost := fmt.Errorf("the command was ended because it owned %d shards and its session was not renewed", len(j.owned))
 		return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell session ls' and 'lockcell status' show the cause.")}
 	default:

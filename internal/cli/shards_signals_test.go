@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/clienttest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -41,15 +40,26 @@ func TestCompleteHandoverSucceedsAfterAnEarlierDeadline(t *testing.T) {
 	require.Equal(t, exitLockLost, reportError(job.ctx, job.command, job.convertResult(result, nil)))
 }
 
-// The supervisor reports MissedDeadline however long ago COMMAND survived the SIGTERM.
 func TestCommandThatSurvivedADeadlineKeepsItsExitCode(t *testing.T) {
-	const expectedCode = 3
-	job := newShardJob(newTestInvocation(t.Context()), celltest.Timeout, celltest.Timeout)
-	job.owned[0] = new(handlerCall)
-	result := &supervisor.Result{Status: expectedCode << 8}
-	require.Equal(t, expectedCode, reportError(job.ctx, job.command, job.convertResult(result, nil)))
-	result.MissedDeadline = true
-	knownissue.ExpectFailure(t, "libraries-2", reportError(job.ctx, job.command, job.convertResult(result, nil)) == expectedCode)
+	const deadline, releaseTimeout, failure = time.Hour, time.Minute, syscall.WaitStatus(3 << 8)
+	for name, test := range map[string]struct {
+		survivedFor  time.Duration
+		status       syscall.WaitStatus
+		expectedCode int
+	}{
+		"failure without a new grant": {-time.Second, failure, exitLockLost},
+		"failure after a new grant":   {time.Second, failure, 3},
+		"slow shutdown":               {time.Second, 0, exitLockLost},
+		"slow shutdown of a shell":    {time.Second, 143 << 8, exitLockLost},
+		"SIGKILL of the deadline":     {time.Second, syscall.WaitStatus(syscall.SIGKILL), exitLockLost},
+		"later success":               {releaseTimeout, 0, exitSuccess},
+		"later SIGKILL":               {releaseTimeout, syscall.WaitStatus(syscall.SIGKILL), 137},
+	} {
+		job := newShardJob(newTestInvocation(t.Context()), celltest.Timeout, releaseTimeout)
+		job.owned[0], job.lastOwnedAt = new(handlerCall), deadline+test.survivedFor
+		result := &supervisor.Result{Status: test.status, MissedDeadline: true, MissedDeadlineAt: deadline}
+		require.Equal(t, test.expectedCode, reportError(job.ctx, job.command, job.convertResult(result, nil)), name)
+	}
 }
 
 func TestRefusedFailureReportKeepsNoShardFromTheCommand(t *testing.T) {

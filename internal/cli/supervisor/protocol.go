@@ -54,6 +54,8 @@ type Result struct {
 	// MissedDeadline says that a deadline passed before the command exited or, with a zero Status,
 	// before it could start.
 	MissedDeadline bool
+	// MissedDeadlineAt is the latest such deadline.
+	MissedDeadlineAt time.Duration
 	// OrphanCount is the number of descendants that got SIGTERM because the command had exited.
 	OrphanCount int
 	// StartError is the reason why the command could not be executed.

@@ -96,7 +96,7 @@ func (s *supervisor) sendReport(message report) { _ = s.reports.Encode(message) 
 // runCommand returns when no descendant is left, since the holder releases its lock next.
 func (s *supervisor) runCommand(path string, commandLine []string) {
 	if s.leaseDeadlines = (<-s.instructions).Deadlines; clock.Now() >= s.leaseDeadlines.TerminateAt {
-		s.result.MissedDeadline = true
+		s.result.MissedDeadline, s.result.MissedDeadlineAt = true, s.leaseDeadlines.TerminateAt
 		return
 	}
 	childEvents := make(chan os.Signal, 1)
@@ -140,8 +140,8 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 	if s.exitTime != 0 && !areOrphansSpared {
 		deadlines.TerminateAt = min(deadlines.TerminateAt, s.exitTime+orphanTerminateDelay)
 		deadlines.KillAt = min(deadlines.KillAt, s.exitTime+orphanKillDelay)
-	} else if now >= min(deadlines.TerminateAt, deadlines.KillAt) {
-		s.result.MissedDeadline = true
+	} else if deadline := min(deadlines.TerminateAt, deadlines.KillAt); now >= deadline {
+		s.result.MissedDeadline, s.result.MissedDeadlineAt = true, deadline
 	}
 	if deadlines.TerminateAt > s.announcedKillAt { // The lease was renewed after SIGTERM.
 		s.hasTerminated = false
