@@ -22,5 +22,9 @@ A finalizer would also release the
 locks that a program holds on purpose without keeping their objects. One on the bound `__exit__`, which the `with` statement drops
 in every case, was considered and not built: a debugger that reads that attribute would release a lock that is in use.
 
+`Session.run_with_lock` has no such location: the acquire, the function and the release are inside one `try` of the package. It needs no
+knowledge of the interpreter, whereas the prototype would have left the location after `acquire(**options)` in any case. `__exit__` now also
+handles an interrupt at the start of `release`, which was a third location.
+
 **Test.** `test_interrupt_at_any_location_leaks_nothing` in `clients/python/tests/test_signals.py` raises the interrupt once at
 each such location. `test_interrupt_at_the_boundary_of_a_with_block_releases_the_lock` is the expected failure.

@@ -243,3 +243,13 @@ def test_paused_holder_knows_at_once_and_is_fenced(cell: LocalCell, client: lock
         stdout, stderr = holder.communicate(timeout=TIMEOUT_SECONDS)
     assert stdout == "False\n"
     assert "StaleSequencerError" in stderr.splitlines()[-1]
+
+
+def test_run_with_lock_releases_after_a_result_or_an_exception(client: lockcell.Client) -> None:
+    session = client.create_session()
+    assert session.run_with_lock("/lock", lambda lock: client.check_sequencer(lock.path, lock.sequencer))
+    assert not client.get_lock("/lock").holders
+    with pytest.raises(ZeroDivisionError):
+        session.run_with_lock("/lock", lambda lock: lock.sequencer / 0)
+    with client.create_session().acquire("/lock", timeout=0), pytest.raises(lockcell.LockHeldError):
+        session.run_with_lock("/lock", lambda _: pytest.fail("the lock is held"), timeout=0)

@@ -145,7 +145,7 @@ def interrupt_at_new_location(call: Callable[[], object], visited_locations: set
 
 # An interrupt can leave a socket to the garbage collector, or occur in a finalizer.
 @pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.parametrize("call_name", ["acquire_free", "acquire_held", "put"])
+@pytest.mark.parametrize("call_name", ["acquire_free", "acquire_held", "run_with_lock", "put"])
 def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_name: str) -> None:
     session = client.create_session(lease=60)
     client.create_session(lease=60).acquire("/held")
@@ -153,6 +153,7 @@ def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_n
     calls: dict[str, Callable[[], object]] = {
         "acquire_free": lambda: locks.append(session.acquire("/free")),
         "acquire_held": lambda: session.try_acquire("/held"),
+        "run_with_lock": lambda: session.run_with_lock("/free", lambda lock: lock.is_valid),
         "put": lambda: client.put("/a", ""),
     }
     visited_locations: set[object] = set()
@@ -172,8 +173,13 @@ def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_n
         wait_until(lambda: numbers.get_lowest_outstanding() == request_id.number)
 
 
-@pytest.mark.xfail(strict=True, raises=lockcell.AlreadyHeldError, reason="python-11")
-@pytest.mark.parametrize("method_name", ["__enter__", "__exit__"])
+OPEN_WINDOW = pytest.mark.xfail(strict=True, raises=lockcell.AlreadyHeldError, reason="python-11")
+
+
+@pytest.mark.parametrize(
+    "method_name",
+    [pytest.param("__enter__", marks=OPEN_WINDOW), pytest.param("__exit__", marks=OPEN_WINDOW), "release"],
+)
 def test_interrupt_at_the_boundary_of_a_with_block_releases_the_lock(
     client: lockcell.Client, method_name: str
 ) -> None:

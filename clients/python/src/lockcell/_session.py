@@ -3,7 +3,7 @@
 import contextlib
 import threading
 from collections.abc import Callable
-from typing import Self
+from typing import Self, TypeVar
 
 from ._claims import RETRY_DELAY_SECONDS, Claim, Claims
 from ._clock import read_clock
@@ -20,6 +20,8 @@ from ._transport import Copies, Request, Response, Transport, build_target
 
 # A wait is a series of polls of this length, so that a silent replica is noticed and no proxy times out.
 _POLL_SECONDS = 5.0
+
+_Result = TypeVar("_Result")
 
 
 class Session:
@@ -62,23 +64,37 @@ class Session:
         `value` is shown to readers of the lock. If the session expires or is revoked, nobody gets the lock
         for `lock_delay` seconds. After any exception, the session ends up neither holder nor waiter.
         """
-        if timeout is not None and timeout < 0:
-            raise ValueError(f"timeout ({timeout}) is negative")
-        body = {
-            "session_id": str(self.id),
-            "mode": "shared" if shared else "exclusive",
-            "value": value,
-            "lock_delay_ms": round(lock_delay * 1000),
-        }
-        target = build_target("locks" if timeout == 0 else "lock-queue", path)
-        deadline = read_clock() + (float("inf") if timeout is None else timeout)
         claim = Claim(path)
         try:
-            self._claims.add(claim)
-            return self._request_grant(claim, target, body, deadline)
+            return self._acquire_claim(claim, timeout, shared, value, lock_delay)
         except BaseException:
             claim.is_abandoned = True
             self._claims.start_undo(claim)
+            raise
+
+    def run_with_lock(
+        self,
+        path: str,
+        function: Callable[["Lock"], _Result],
+        *,
+        timeout: float | None = None,
+        shared: bool = False,
+        value: str = "",
+        lock_delay: float = 0,
+    ) -> _Result:
+        """Acquire the lock as acquire() does, call `function` with it, release it and return the result.
+
+        The lock is released after a KeyboardInterrupt at any location. A `with` statement cannot ensure that,
+        because CPython can raise the exception before `__enter__` or `__exit__` has begun.
+        """
+        claim = Claim(path)
+        try:
+            with self._acquire_claim(claim, timeout, shared, value, lock_delay) as lock:
+                return function(lock)
+        except BaseException:
+            if not claim.is_abandoned:
+                claim.is_abandoned = True
+                self._claims.start_undo(claim)
             raise
 
     def try_acquire(
@@ -105,6 +121,23 @@ class Session:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _acquire_claim(
+        self, claim: Claim, timeout: float | None, shared: bool, value: str, lock_delay: float
+    ) -> "Lock":
+        """The caller must abandon `claim` after any exception."""
+        if timeout is not None and timeout < 0:
+            raise ValueError(f"timeout ({timeout}) is negative")
+        body = {
+            "session_id": str(self.id),
+            "mode": "shared" if shared else "exclusive",
+            "value": value,
+            "lock_delay_ms": round(lock_delay * 1000),
+        }
+        target = build_target("locks" if timeout == 0 else "lock-queue", claim.path)
+        deadline = read_clock() + (float("inf") if timeout is None else timeout)
+        self._claims.add(claim)
+        return self._request_grant(claim, target, body, deadline)
 
     def _request_grant(self, claim: Claim, target: str, body: Json, deadline: float) -> "Lock":
         path = claim.path
@@ -236,6 +269,11 @@ class Lock:
         except LockcellError:
             if exception_type is None:
                 raise
+        except BaseException:
+            if not self._claim.is_abandoned:  # The interrupt preceded the body of release().
+                self._claim.is_abandoned = True
+                self._claims.start_undo(self._claim)
+            raise
 
     def __repr__(self) -> str:
         return f"Lock(path={self.path!r}, sequencer={self.sequencer})"
