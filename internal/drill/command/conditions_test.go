@@ -1,6 +1,8 @@
 package command_test
 
 import (
+	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -172,6 +174,19 @@ func TestSlowMemberStallsButStaysPaused(t *testing.T) {
 	require.Greater(t, result.Timers["slow"].LatencyMs.Max, 20.0)
 	require.Positive(t, result.Evidence.GetCount("P7"))
 	require.Equal(t, string(history.FaultSlow), result.Faults[0].Kind)
+}
+
+func TestRateInPercentFollowsThePeak(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 1; limitdisk r1 syncs=50; do overwrite 1 rate=max duration=500 keys=1; heal; "+
+		"starttimer open; do overwrite 1 rate=400% duration=500 keys=1; stoptimer open")
+	result := runner.requireVerdict(report.VerdictPassed)
+	var peakRate float64
+	_, err := fmt.Sscanf(runner.waitForOutput(`peak is \d+`), "peak is %f", &peakRate)
+	require.NoError(t, err)
+	require.Less(t, peakRate, 55.0)
+	// The arrivals are Poisson, with a mean of twice peakRate.
+	require.InDelta(t, 2*peakRate, result.Timers["open"].Operations.Completed, 10+6*math.Sqrt(2*peakRate))
 }
 
 func TestCommandReachesCellInNamespaces(t *testing.T) {

@@ -104,7 +104,7 @@ func printScript(command *cobra.Command, drill *script.Script) {
 		fmt.Fprintf(command.OutOrStdout(), "%4d  %s\n", step.Line, step.Text)
 	}
 	for _, e := range drill.Expectations {
-		fmt.Fprintf(command.OutOrStdout(), "%4d  expect %s %s %v\n", e.Line, e.Metric, e.Operator, e.Value)
+		fmt.Fprintf(command.OutOrStdout(), "%4d  expect %s\n", e.Line, e.DescribeCondition())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -226,6 +227,17 @@ type Expectation struct {
 	Metric   string  `json:"metric"`
 	Operator string  `json:"operator"` // <, <=, ==, !=, >= or >
 	Value    float64 `json:"value"`    // true is 1 and false is 0
+	// Reference, if set, is a second metric, of which Value is a factor.
+	Reference string `json:"reference,omitempty"`
+}
+
+// DescribeCondition returns the expectation as a script spells it.
+func (e Expectation) DescribeCondition() string {
+	text := fmt.Sprintf("%s %s %s", e.Metric, e.Operator, strconv.FormatFloat(e.Value, 'f', -1, 64))
+	if e.Reference != "" {
+		text += " * " + e.Reference
+	}
+	return text
 }
 
 // SaveRun writes run to RunFileName in directory.

@@ -78,6 +78,7 @@ func (t metricTable) markPhase(prefix string, phase *Phase) {
 	isEmpty := phase.LatencyMs.Count == 0
 	t.markUnknown(isEmpty, reason, prefix+"latency_ms", prefix+"worst_class_p99_ms", prefix+"generator_lag_ms")
 	t.markVacuous(isEmpty, reason, prefix+"operations", prefix+"throughput_per_second")
+	t.markVacuous(isEmpty, reason, prefix+"main_throughput_per_second")
 	t.markIncomplete(phase.Operations.Unfinished, "operations", 1, prefix+"operations.failed")
 	for class, latency := range phase.LatencyMsByClass {
 		reason := fmt.Sprintf("no %s operation was measured", class)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,9 +23,11 @@ var comparisonByOperator = map[string]func(actual, expected float64) bool{
 // ExpectationResult is one evaluated expect step.
 type ExpectationResult struct {
 	history.Expectation
-	Actual  float64 `json:"actual"`
-	Passed  bool    `json:"passed"`
-	Verdict Verdict `json:"verdict"`
+	Actual float64 `json:"actual"`
+	// Threshold is Value, multiplied by any Reference.
+	Threshold float64 `json:"threshold"`
+	Passed    bool    `json:"passed"`
+	Verdict   Verdict `json:"verdict"`
 	// Error says why Verdict is VerdictInconclusive.
 	Error string `json:"error,omitempty"`
 }
@@ -110,10 +113,20 @@ func (t metricTable) evaluateExpectation(expectation history.Expectation) (Expec
 		return result, err
 	}
 	result.Actual = m.value
-	isMet := compare(m.value, expectation.Value)
+	threshold, err := t.computeThreshold(expectation)
+	if err != nil {
+		return result, err
+	}
+	result.Threshold, result.Error = threshold.value, threshold.reason
+	if threshold.reason != "" {
+		return result, nil
+	}
+	isMet := compare(m.value, threshold.value)
 	// A comparison changes its result only at the expected value, so these candidates represent the whole range.
-	candidates := []float64{m.lowerBound, m.upperBound, min(max(expectation.Value, m.lowerBound), m.upperBound)}
-	isUndecided := slices.ContainsFunc(candidates, func(value float64) bool { return compare(value, expectation.Value) != isMet })
+	candidates := []float64{m.lowerBound, m.upperBound, min(max(threshold.value, m.lowerBound), m.upperBound)}
+	isUndecided := slices.ContainsFunc(candidates, func(value float64) bool {
+		return compare(value, threshold.value) != isMet
+	})
 	switch {
 	case isUndecided || isMet && m.isVacuous:
 		result.Error = m.reason
@@ -123,6 +136,26 @@ func (t metricTable) evaluateExpectation(expectation history.Expectation) (Expec
 		result.Verdict = VerdictFailed
 	}
 	return result, nil
+}
+
+// computeThreshold returns the right side of expectation, with a reason if the run did not measure it.
+func (t metricTable) computeThreshold(expectation history.Expectation) (*metric, error) {
+	if expectation.Reference == "" {
+		return newExactMetric(expectation.Value), nil
+	}
+	reference, err := t.get(expectation.Reference)
+	if err != nil {
+		return nil, err
+	}
+	product := reference.value * expectation.Value
+	switch {
+	case reference.reason != "":
+		return &metric{reason: expectation.Reference + ": " + reference.reason}, nil
+	case max(reference.value, math.Abs(product)) >= InfiniteMs:
+		return &metric{reason: expectation.Reference + " is infinite"}, nil
+	default:
+		return newExactMetric(product), nil
+	}
 }
 
 // ValidateExpectation returns an error unless the report of a script with timerNames can evaluate expectation.

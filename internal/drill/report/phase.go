@@ -63,6 +63,7 @@ type phaseMeter struct {
 	spans                          spanList
 	operations                     OperationCounts
 	completedByClass               [history.ClassLimit]int64
+	mainCompletedCount             int64
 	latencyByClass                 [history.ClassLimit]histogram
 	lag                            histogram
 	bystanderLatency, bystanderLag histogram
@@ -82,6 +83,9 @@ func newPhaseMeter(spans spanList) *phaseMeter {
 func (p *phaseMeter) add(m *measurement) {
 	if m.isHealthy && m.outcome == history.OutcomeCompleted && p.spans.contains(m.completed) {
 		p.completedByClass[m.class]++
+		if !m.isBystander {
+			p.mainCompletedCount++
+		}
 	}
 	switch {
 	case !p.spans.contains(m.intended):
@@ -115,6 +119,7 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	p.operations.Failed += other.operations.Failed
 	p.operations.Unfinished += other.operations.Unfinished
 	p.operations.Excluded += other.operations.Excluded
+	p.mainCompletedCount += other.mainCompletedCount
 	p.lag.Merge(other.lag.Histogram)
 	p.bystanderLatency.Merge(other.bystanderLatency.Histogram)
 	p.bystanderLag.Merge(other.bystanderLag.Histogram)
@@ -149,6 +154,7 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	}
 	phase.LatencyMs = latency.computeQuantiles()
 	phase.ThroughputPerSecond = computeRate(float64(completedCount), duration)
+	phase.MainThroughputPerSecond = computeRate(float64(p.mainCompletedCount), duration)
 	phase.CellCPUCores = computeRate(measureCPUSeconds(run, sortSamples(run), p.spans), duration)
 	phase.Members = summarizeMembers(run, p.spans, p.latencyByMember)
 	return phase

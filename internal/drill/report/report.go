@@ -89,6 +89,7 @@ type Phase struct {
 	WorstClassP99Ms            float64                     `json:"worst_class_p99_ms"`
 	ThroughputPerSecond        float64                     `json:"throughput_per_second"`
 	ThroughputPerSecondByClass map[string]float64          `json:"throughput_per_second_by_class"`
+	MainThroughputPerSecond    float64                     `json:"main_throughput_per_second"`
 	GeneratorLagMs             Quantiles                   `json:"generator_lag_ms"`
 	Bystander                  BystanderSummary            `json:"bystander"`
 	CellCPUCores               float64                     `json:"cell_cpu_cores"`

@@ -150,11 +150,6 @@ func (s DurationSummary) DescribeCount() string {
 	return fmt.Sprintf("%d finished and %d unfinished", s.Count, s.Unfinished)
 }
 
-// DescribeCondition returns the expectation as a script spells it.
-func (e ExpectationResult) DescribeCondition() string {
-	return fmt.Sprintf("%s %s %s", e.Metric, e.Operator, strconv.FormatFloat(e.Value, 'f', -1, 64))
-}
-
 // DescribeActual returns the exact value of the metric, or why it has none.
 func (e ExpectationResult) DescribeActual() string {
 	switch {
@@ -162,6 +157,8 @@ func (e ExpectationResult) DescribeActual() string {
 		return e.Error
 	case e.Actual >= InfiniteMs:
 		return "actual infinite"
+	case e.Reference != "":
+		return fmt.Sprintf("actual %s against %s", formatNumber(e.Actual), formatNumber(e.Threshold))
 	default:
 		return "actual " + strconv.FormatFloat(e.Actual, 'f', -1, 64)
 	}

@@ -136,7 +136,7 @@ func (c *cell) startReplicas(
 		err = c.waitUntilHealthy(ctx, recoveryTimeout)
 	}
 	if err == nil {
-		err = c.startGateways(ctx, gatewayCount)
+		err = c.startGateways(ctx, script.StartGateways{Count: gatewayCount, WaitsUntilReady: true})
 	}
 	if err == nil && c.plan.needsSavedDisks {
 		// A cell without sessions does not write.

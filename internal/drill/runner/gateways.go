@@ -9,10 +9,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// startGateways starts the next count gateway-only members, adds them to the cell and returns when they are ready.
-func (c *cell) startGateways(ctx context.Context, count int) error {
-	gateways := c.selectReplicas(func(r *replica) bool { return r.hasState(stateUnstarted) })[:count]
-	if count == 0 {
+// startGateways starts the next gateway-only members and adds them to the cell.
+func (c *cell) startGateways(ctx context.Context, command script.StartGateways) error {
+	gateways := c.selectReplicas(func(r *replica) bool { return r.hasState(stateUnstarted) })[:command.Count]
+	if command.Count == 0 {
 		return nil
 	}
 	c.recorder.printEvent("add the gateway-only members %s", joinNames(gateways))
@@ -24,6 +24,9 @@ func (c *cell) startGateways(ctx context.Context, count int) error {
 		if err := c.administerCell(ctx, wire.Administer_ADD_MEMBER, gateway); err != nil {
 			return err
 		}
+	}
+	if !command.WaitsUntilReady {
+		return nil
 	}
 	return c.waitUntilHealthy(ctx, recoveryTimeout)
 }

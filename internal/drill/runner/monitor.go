@@ -130,19 +130,22 @@ func (c *cell) waitForPrimary(ctx context.Context, timeout time.Duration) (prima
 }
 
 func (c *cell) waitUntilHealthy(ctx context.Context, timeout time.Duration) error {
-	return waitUntil(ctx, timeout, "wait until the cell is healthy", func(ctx context.Context) error {
-		statuses, err := c.observeReplicas(ctx, c.isAvailable)
-		if err != nil {
-			return err
-		}
-		for r, status := range statuses {
-			if !status.IsReady {
-				return fmt.Errorf("replica %s is not ready: %s", r.Name, status.Problem)
-			}
-		}
-		_, err = selectPrimary(statuses)
+	return waitUntil(ctx, timeout, "wait until the cell is healthy", c.checkHealth)
+}
+
+// checkHealth returns nil if every member without a fault is ready, and one is the primary.
+func (c *cell) checkHealth(ctx context.Context) error {
+	statuses, err := c.observeReplicas(ctx, c.isAvailable)
+	if err != nil {
 		return err
-	})
+	}
+	for r, status := range statuses {
+		if !status.IsReady {
+			return fmt.Errorf("replica %s is not ready: %s", r.Name, status.Problem)
+		}
+	}
+	_, err = selectPrimary(statuses)
+	return err
 }
 
 // recordFinalStates records the state checksum of every replica at one applied index. The index can

@@ -180,9 +180,8 @@ func (p *plan) countClients(steps []script.Step, backgroundCount int) int {
 
 func (p *plan) addExpectations(drill *script.Script) error {
 	for _, parsed := range drill.Expectations {
-		expectation := history.Expectation{
-			Location: fmt.Sprintf("%s:%d", drill.Name, parsed.Line), Metric: parsed.Metric, Operator: parsed.Operator, Value: parsed.Value,
-		}
+		expectation := parsed.Expectation
+		expectation.Location = fmt.Sprintf("%s:%d", drill.Name, parsed.Line)
 		if err := report.ValidateExpectation(expectation, p.timerNames); err != nil {
 			return drill.WrapError(parsed.Line, err)
 		}

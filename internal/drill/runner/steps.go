@@ -45,7 +45,7 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		r.workers.environment.Replicas = r.cell.listEndpoints(r.config.Script.Settings.Endpoints)
 		return err
 	case script.StartGateways:
-		err := r.cell.startGateways(ctx, command.Count)
+		err := r.cell.startGateways(ctx, command)
 		r.workers.environment.Replicas = r.cell.listEndpoints(r.config.Script.Settings.Endpoints)
 		return err
 	case script.RunTask:
@@ -57,7 +57,7 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 	case script.PreloadFiles:
 		return r.workers.preloadFiles(ctx, command.Count)
 	case script.ChangeGroups:
-		return r.workers.executeOnAll(ctx, func(*workerProcess) workload.Operation { return workload.Operation{GroupChange: &command.GroupChange} })
+		return r.workers.changeGroups(ctx, command.GroupChange)
 	case script.Burst:
 		return r.workers.executeOnAll(ctx, func(*workerProcess) workload.Operation { return workload.Operation{Burst: &command.Burst} })
 	case script.FaultWorkers:
@@ -122,6 +122,9 @@ func (r *Runner) executeRepeat(ctx context.Context, command script.Repeat) error
 		next = max(next+command.Interval, clock.Now())
 		if err := sleepFor(ctx, next-clock.Now()); err != nil {
 			return err
+		}
+		if command.EndsWhenHealthy && r.cell.checkHealth(ctx) == nil {
+			break
 		}
 	}
 	return nil

@@ -2,7 +2,12 @@ package runner
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
@@ -17,6 +22,12 @@ type startedTask struct {
 
 // runTask returns when a background task has started, or a foreground task has ended.
 func (w *workerPool) runTask(ctx context.Context, command script.RunTask, pinned *workload.Replica) error {
+	if percent := command.Task.PeakPercent; percent > 0 {
+		command.Task.Rate = min(w.peakRate*percent/100, workload.MaxRate)
+		if command.Task.Rate == 0 {
+			return errors.New("the step with rate=max completed no iteration, so there is no peak")
+		}
+	}
 	w.lastTaskID++
 	task := startedTask{w.lastTaskID, w.selectProcesses(command.Task.IsBystander)}
 	if pinned != nil {
@@ -29,6 +40,7 @@ func (w *workerPool) runTask(ctx context.Context, command script.RunTask, pinned
 			TaskID: task.id, Task: command.Task, Slice: p.slice, Environment: w.environment, PinnedReplica: pinned,
 		}}
 	})
+	start := clock.Now()
 	if err == nil {
 		// Each process starts on receipt. With a common start time, a late receipt would count as latency of the cell.
 		err = executeOnEach(ctx, task.processes, func(*workerProcess) workload.Operation {
@@ -42,17 +54,68 @@ func (w *workerPool) runTask(ctx context.Context, command script.RunTask, pinned
 		w.backgroundTasks = append(w.backgroundTasks, task)
 		return nil
 	}
-	return finishTask(ctx, task)
+	iterationCount, err := joinTask(ctx, task)
+	if command.Task.IsSaturating && err == nil {
+		w.peakRate = float64(iterationCount) / (clock.Now() - start).Seconds()
+		w.recorder.printEvent("the peak is %.0f iterations/s", w.peakRate)
+	}
+	if err != nil {
+		return err
+	}
+	return closeTask(ctx, task)
 }
 
 // finishTask closes no session before every process has finished its operations.
 func finishTask(ctx context.Context, task startedTask) error {
-	for _, operation := range []workload.Operation{{Join: &workload.Join{TaskID: task.id}}, {Close: &workload.Close{TaskID: task.id}}} {
-		if err := executeOnEach(ctx, task.processes, func(*workerProcess) workload.Operation { return operation }); err != nil {
+	if _, err := joinTask(ctx, task); err != nil {
+		return err
+	}
+	return closeTask(ctx, task)
+}
+
+func joinTask(ctx context.Context, task startedTask) (closedLoopIterationCount int64, err error) {
+	return sumResults(ctx, task.processes, workload.Operation{Join: &workload.Join{TaskID: task.id}},
+		func(result workload.Result) int64 { return result.ClosedLoopIterationCount })
+}
+
+// sumResults executes operation on all processes at once.
+func sumResults(
+	ctx context.Context, processes []*workerProcess, operation workload.Operation, getCount func(workload.Result) int64,
+) (int64, error) {
+	var total atomic.Int64
+	err := runConcurrently(ctx, processes, func(ctx context.Context, p *workerProcess) error {
+		result, err := p.executeOperation(ctx, operation)
+		total.Add(getCount(result))
+		return err
+	})
+	return total.Load(), err
+}
+
+func closeTask(ctx context.Context, task startedTask) error {
+	return executeOnEach(ctx, task.processes, func(*workerProcess) workload.Operation {
+		return workload.Operation{Close: &workload.Close{TaskID: task.id}}
+	})
+}
+
+// changeGroups repeats a wait for convergence until every shard has a running handler. The cell cannot tell that,
+// because it counts the shards of a crashed worker as served until its session expires.
+func (w *workerPool) changeGroups(ctx context.Context, change workload.GroupChange) error {
+	const pollInterval = 100 * time.Millisecond
+	timeout := change.ConvergenceTimeout
+	for deadline := clock.Now() + timeout; ; {
+		unservedCount, err := sumResults(ctx, w.processes, workload.Operation{GroupChange: &change},
+			func(result workload.Result) int64 { return int64(result.UnservedShardCount) })
+		if err != nil || !change.AwaitsConvergence || unservedCount <= 0 {
+			return err
+		}
+		change.ConvergenceTimeout = deadline - clock.Now() - pollInterval
+		if change.ConvergenceTimeout <= 0 {
+			return fmt.Errorf("%d shards have no running handler after %v", unservedCount, timeout)
+		}
+		if err := sleepFor(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (w *workerPool) joinTasks(ctx context.Context) error {

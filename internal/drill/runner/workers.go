@@ -46,6 +46,8 @@ type workerPool struct {
 
 	lastTaskID      uint32
 	backgroundTasks []startedTask
+	// peakRate is the iterations per second of the last do step with rate=max.
+	peakRate float64
 	// requestedFileCount is environment.PreloadedFileCount, for the goroutine of reportProgress.
 	requestedFileCount atomic.Int64
 }

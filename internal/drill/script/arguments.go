@@ -29,6 +29,9 @@ func splitArguments(keyword string, words []string) []string {
 	if keyword == "if" || keyword == "expect" {
 		text = operatorPattern.ReplaceAllString(text, " $0 ")
 	}
+	if keyword == "expect" {
+		text = strings.ReplaceAll(text, "*", " * ")
+	}
 	return strings.Fields(text)
 }
 

@@ -2,7 +2,6 @@ package script
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 )
 
@@ -11,7 +10,7 @@ func (s *Script) Format() string {
 	var text strings.Builder
 	formatSteps(&text, s.Steps, "")
 	for _, e := range s.Expectations {
-		fmt.Fprintln(&text, "expect", e.Metric, e.Operator, strconv.FormatFloat(e.Value, 'f', -1, 64))
+		fmt.Fprintln(&text, "expect", e.DescribeCondition())
 	}
 	return text.String()
 }

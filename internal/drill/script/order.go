@@ -19,6 +19,7 @@ type cellCounts struct {
 	memberCount, gatewayCount                  int
 	stoppedCount, removedCount                 int
 	hasBackgroundTask, hasShardGroup, hasFleet bool
+	hasPeak                                    bool
 	// hasStoppedZone means that stoppedCount is a lower bound, because it counts a zone as one member.
 	hasStoppedZone bool
 }
@@ -98,12 +99,7 @@ func (v *orderValidator) validateCommand(command any) error {
 		}
 		delete(v.runningTimers, command.Name)
 	case RunTask:
-		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
-		v.hasShardGroup = v.hasShardGroup || command.IsBackground && command.Task.Name == workload.TaskShards
-		v.hasFleet = v.hasFleet || command.IsBackground && command.Task.Name == workload.TaskFleet
-		if command.Task.Pin != "" {
-			return v.validateTargets(Target(command.Task.Pin))
-		}
+		return v.validateTask(command)
 	case RunCommand:
 		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
 	case Join, FaultWorkers:
@@ -123,6 +119,20 @@ func (v *orderValidator) validateCommand(command any) error {
 		}
 	default:
 		return v.validateReplicaCommand(command)
+	}
+	return nil
+}
+
+func (v *orderValidator) validateTask(command RunTask) error {
+	if command.Task.PeakPercent > 0 && !v.hasPeak {
+		return errors.New(`a rate in percent needs an earlier step "do TASK N rate=max duration=MS"`)
+	}
+	v.hasPeak = v.hasPeak || command.Task.IsSaturating && !command.IsBackground
+	v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
+	v.hasShardGroup = v.hasShardGroup || command.IsBackground && command.Task.Name == workload.TaskShards
+	v.hasFleet = v.hasFleet || command.IsBackground && command.Task.Name == workload.TaskFleet
+	if command.Task.Pin != "" {
+		return v.validateTargets(Target(command.Task.Pin))
 	}
 	return nil
 }
@@ -261,6 +271,11 @@ func (v *orderValidator) addGateways(count int) error {
 }
 
 func (v *orderValidator) validateRepeat(command Repeat) error {
+	if command.EndsWhenHealthy {
+		if err := v.validateTargets(); err != nil {
+			return err
+		}
+	}
 	for iteration := range command.Count {
 		counts, timers := v.cellCounts, maps.Clone(v.runningTimers)
 		if err := v.validateSteps(command.Body); err != nil {
@@ -271,6 +286,9 @@ func (v *orderValidator) validateRepeat(command Repeat) error {
 		}
 		if counts == v.cellCounts && maps.Equal(timers, v.runningTimers) {
 			break
+		}
+		if command.EndsWhenHealthy && iteration > 0 {
+			return errors.New("with until=healthy, each iteration must end with the same timers, tasks and members")
 		}
 	}
 	return nil

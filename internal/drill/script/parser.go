@@ -122,7 +122,8 @@ func (p *parser) parseLine(keyword string, line textfile.Line) ([]Step, error) {
 	case Repeat:
 		var blocks [][]Step
 		if blocks, err = p.parseRuntimeBlocks(line, "endrepeat"); err == nil {
-			step.Command = Repeat{Count: command.Count, Interval: command.Interval, Body: blocks[0]}
+			command.Body = blocks[0]
+			step.Command = command
 		}
 	case Choose:
 		command.Branches, err = p.parseRuntimeBlocks(line, "endchoose", "or")
@@ -187,8 +188,12 @@ func parseCondition(a *arguments) any {
 }
 
 func parseRepeat(a *arguments) any {
-	return Repeat{
+	command := Repeat{
 		Count:    a.takePositional("N").parseInteger(0, maxRepeatCount),
 		Interval: a.takeOption("interval", "0").parseDuration(),
 	}
+	if _, isSet := a.options["until"]; isSet {
+		command.EndsWhenHealthy = a.takeOption("until", "").parseChoice("healthy") == "healthy"
+	}
+	return command
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/rookline/lockcell/drills"
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
@@ -105,7 +106,14 @@ func TestOverrideSelectsBranch(t *testing.T) {
 func TestExpectationTakesDurationForMilliseconds(t *testing.T) {
 	parsed, err := parseText("wait 1; expect takeover_ms.max<=14s", nil)
 	require.NoError(t, err)
-	require.Equal(t, []Expectation{{Line: 2, Metric: "takeover_ms.max", Operator: "<=", Value: 14000}}, parsed.Expectations)
+	expected := history.Expectation{Metric: "takeover_ms.max", Operator: "<=", Value: 14000}
+	require.Equal(t, []Expectation{{2, expected}}, parsed.Expectations)
+}
+
+func TestExpectationTakesMultipleOfMetric(t *testing.T) {
+	parsed, err := parseText("wait 1; expect a_ms>=0.9*b_ms; expect a < 2 * b", nil)
+	require.NoError(t, err)
+	require.Equal(t, "wait 1\nexpect a_ms >= 0.9 * b_ms\nexpect a < 2 * b\n", parsed.Format())
 }
 
 func TestSettings(t *testing.T) {
@@ -155,6 +163,13 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 		"wait 1.5":                                          `:1: MS is "1.5"`,
 		"wait -1s":                                          `:1: MS is "-1s"`,
 		"wait 1..2s":                                        `:1: MS is "1..2s", expected MIN..MAX with a unit on both`,
+		"expect a_ms < 1s * b_ms":                           `:1: VALUE is "1s"`,
+		"expect a < 2 *":                                    ":1: the second METRIC is missing",
+		"repeat 2 until=ready; endrepeat":                   `:1: until is "ready"`,
+		"repeat 2 until=healthy; endrepeat":                 ":1: a startnodes step must precede",
+		"startnodes 1; do read 1 rate=max":                  ":2: rate=max needs duration",
+		"startnodes 1; spawn read 1 rate=200%":              ":2: a rate in percent needs an earlier step",
+		"startnodes 1; spawn fleet 1 rate=max":              `:2: option rate="max"`,
 		"expect failovers = 1":                              `:1: the operator is "="`,
 		"expect failovers < 1s":                             `:1: VALUE is "1s"`,
 		"startnodes 3; stopnode r1; revivenode r2":          ":3: replica r2 is not stopped",

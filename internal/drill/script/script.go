@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
@@ -35,12 +36,10 @@ type Step struct {
 	Command any
 }
 
-// Expectation compares a number in report.json with a constant.
+// Expectation compares a number in report.json with a constant, or with a multiple of another such number.
 type Expectation struct {
-	Line     int
-	Metric   string
-	Operator string
-	Value    float64
+	Line int
+	history.Expectation
 }
 
 // Error is an error at one line of a script.
@@ -123,7 +122,10 @@ type (
 	// StartNodes starts and initializes the cell.
 	StartNodes struct{ Count int }
 	// StartGateways starts Count more gateway-only members and adds them to the cell.
-	StartGateways struct{ Count int }
+	StartGateways struct {
+		Count           int
+		WaitsUntilReady bool
+	}
 	// StopNode ends replica processes.
 	StopNode struct {
 		Targets []Target
@@ -219,7 +221,9 @@ type (
 	Repeat struct {
 		Count    int
 		Interval time.Duration
-		Body     []Step
+		// EndsWhenHealthy ends the loop after an iteration if every member without a fault is ready.
+		EndsWhenHealthy bool
+		Body            []Step
 	}
 	// Choose runs one randomly selected branch.
 	Choose struct{ Branches [][]Step }

@@ -38,8 +38,11 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"startnodes": {"N", func(a *arguments) any {
 		return StartNodes{Count: a.takePositional("N").parseInteger(1, maxReplicaCount)}
 	}},
-	"startgateways": {"N", func(a *arguments) any {
-		return StartGateways{Count: a.takePositional("N").parseInteger(0, maxReplicaCount)}
+	"startgateways": {"N [wait=true|false]", func(a *arguments) any {
+		return StartGateways{
+			Count:           a.takePositional("N").parseInteger(0, maxReplicaCount),
+			WaitsUntilReady: a.takeOption("wait", "true").parseChoice("true", "false") == "true",
+		}
 	}},
 	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
 		return StopNode{
@@ -124,19 +127,22 @@ var syntaxByKeyword = map[string]stepSyntax{
 	}},
 	"skewshardcosts":  {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{SkewsCosts: true}} }},
 	"cordonshardzone": {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{CordonsZone: true}} }},
-	"waitshards":      {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{AwaitsConvergence: true}} }},
+	"waitshards": {"[timeout=MS]", func(a *arguments) any {
+		timeout := max(a.takeOption("timeout", "3m").parseDuration(), time.Nanosecond)
+		return ChangeGroups{workload.GroupChange{AwaitsConvergence: true, ConvergenceTimeout: timeout}}
+	}},
 	"resizeshards": {"N", func(a *arguments) any {
 		return ChangeGroups{workload.GroupChange{ShardCount: a.takePositional("N").parseInteger(1, workload.MaxShardCount)}}
 	}},
 
-	"repeat":     {"N [interval=MS]", parseRepeat},
+	"repeat":     {"N [interval=MS] [until=healthy]", parseRepeat},
 	"choose":     {"", func(*arguments) any { return Choose{} }},
 	"if":         {"VALUE ==|!= VALUE[,VALUE...]", parseCondition},
 	"wait":       {"MS", func(a *arguments) any { return Wait{Duration: a.takePositional("MS").parseDurationRange()} }},
 	"starttimer": {"NAME", func(a *arguments) any { return StartTimer{Name: a.takePositional("NAME").parseName()} }},
 	"stoptimer":  {"NAME", func(a *arguments) any { return StopTimer{Name: a.takePositional("NAME").parseName()} }},
 	"set":        {"NAME VALUE [choices=VALUE,VALUE...]", parseAssignment},
-	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE", parseExpectation},
+	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE [* METRIC]", parseExpectation},
 }
 
 func parsePauseNode(a *arguments) any {
@@ -239,13 +245,15 @@ func takeCopyFilter(a *arguments) bool {
 }
 
 func parseExpectation(a *arguments) any {
-	expectation := Expectation{
-		Metric:   a.takePositional("METRIC").text,
-		Operator: a.takePositional("the operator").parseChoice("<", "<=", "==", "!=", ">=", ">"),
-	}
+	var expectation Expectation
+	expectation.Metric = a.takePositional("METRIC").text
+	expectation.Operator = a.takePositional("the operator").parseChoice("<", "<=", "==", "!=", ">=", ">")
 	value := a.takePositional("VALUE")
+	if a.takeKeyword("*") {
+		expectation.Reference = a.takePositional("the second METRIC").text
+	}
 	duration, err := time.ParseDuration(value.toLowerCase())
-	if err == nil && strings.Contains(expectation.Metric, "_ms") {
+	if err == nil && expectation.Reference == "" && strings.Contains(expectation.Metric, "_ms") {
 		expectation.Value = float64(duration) / float64(time.Millisecond)
 	} else if expectation.Value, err = strconv.ParseFloat(value.text, 64); err != nil || math.IsNaN(expectation.Value) || math.IsInf(expectation.Value, 0) {
 		value.rejectValue("a number")

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -32,7 +33,7 @@ func (t *shardsTask) changeGroup(ctx context.Context, change *GroupChange) error
 	case change.CordonsZone:
 		return t.cordonZone(ctx)
 	case change.AwaitsConvergence:
-		return t.waitForConvergence(ctx, convergenceTimeout)
+		return t.waitForConvergence(ctx, cmp.Or(change.ConvergenceTimeout, convergenceTimeout))
 	}
 	return nil
 }

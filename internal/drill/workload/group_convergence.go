@@ -12,14 +12,32 @@ import (
 const (
 	convergencePollInterval = 100 * time.Millisecond
 	// convergenceTimeout covers the drain of a zone at full size, in which 256 shards at a time preload for 3 s.
-	convergenceTimeout = 2 * setupTimeout
-	maxSkewedCost      = 100
+	convergenceTimeout        = 2 * setupTimeout
+	assignmentTimeoutPerShard = 500 * time.Microsecond
+	maxSkewedCost             = 100
 	// A worker may exceed its share of skewed costs by maxShareExcess of it, or by its largest shard.
 	maxShareExcess = 0.1
 )
 
 // getSkewedCost follows Zipf's law in each maxSkewedCost consecutive shards.
 func getSkewedCost(shardIndex int) int { return maxSkewedCost / (1 + shardIndex%maxSkewedCost) }
+
+// getAssignmentTimeout bounds the convergence at the start and at the end of the task.
+func (t *shardsTask) getAssignmentTimeout() time.Duration {
+	return max(setupTimeout, time.Duration(t.getGroup().ShardCount)*assignmentTimeoutPerShard)
+}
+
+// countUnservedShards returns the slice's part of Result.UnservedShardCount. The first slice counts all shards, and
+// every slice subtracts those that it serves.
+func (t *shardsTask) countUnservedShards() (count int) {
+	if t.Slice.Index == 0 {
+		count = t.getGroup().ShardCount - int(t.failingShardCount.Load())
+	}
+	for _, w := range t.listLiveWorkers() {
+		count -= len(w.member.listShards())
+	}
+	return count
+}
 
 // waitForConvergence waits until every live worker has its share and every shard that can be served is.
 func (t *shardsTask) waitForConvergence(ctx context.Context, timeout time.Duration) error {

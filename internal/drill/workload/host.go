@@ -66,7 +66,11 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 	case operation.Start != nil:
 		err = h.useTask(operation.Start.TaskID, func(r *taskRun) error { return r.start(operation.Start.At) })
 	case operation.Join != nil:
-		err = h.useTask(operation.Join.TaskID, func(r *taskRun) error { return r.join(ctx, operation.Join.Interrupt) })
+		err = h.useTask(operation.Join.TaskID, func(r *taskRun) error {
+			err := r.join(ctx, operation.Join.Interrupt)
+			result.ClosedLoopIterationCount = r.closedLoopIterationCount.Load()
+			return err
+		})
 	case operation.Close != nil:
 		err = h.useTask(operation.Close.TaskID, func(r *taskRun) error {
 			h.closeTask(ctx, r)
@@ -78,6 +82,7 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 		for _, r := range h.listTasks() {
 			if task, hasGroup := r.behavior.(*shardsTask); hasGroup {
 				err = errors.Join(err, task.changeGroup(ctx, operation.GroupChange))
+				result.UnservedShardCount += task.countUnservedShards()
 			}
 		}
 	case operation.Burst != nil:

@@ -133,6 +133,8 @@ type GroupChange struct {
 	CordonsZone bool `json:"cordons_zone,omitempty"`
 	// AwaitsConvergence waits until every shard is served and every worker has its share.
 	AwaitsConvergence bool `json:"awaits_convergence,omitempty"`
+	// ConvergenceTimeout, unless 0, replaces the default limit of that wait.
+	ConvergenceTimeout time.Duration `json:"convergence_timeout,omitempty"`
 }
 
 // Burst makes all workers of every fleet task act at once, and returns when they have finished.
@@ -160,6 +162,10 @@ type ProgressQuery struct{}
 type Result struct {
 	// AffectedWorkerCount is the number of workers that a Fault selected.
 	AffectedWorkerCount int `json:"affected_worker_count,omitempty"`
+	// ClosedLoopIterationCount is the number of consecutive iterations of the task of a Join.
+	ClosedLoopIterationCount int64 `json:"closed_loop_iteration_count,omitempty"`
+	// UnservedShardCount, summed over all slices, counts the shards without a running handler after a GroupChange.
+	UnservedShardCount int `json:"unserved_shard_count,omitempty"`
 	// LiveWorkerCount is the number of workers that a Fault can select.
 	LiveWorkerCount int   `json:"live_worker_count"`
 	CompletedCount  int64 `json:"completed_count"`

@@ -62,7 +62,8 @@ type taskRun struct {
 	// measurementStart is the first intended time that counts toward the latency figures.
 	measurementStart time.Duration
 	// lastClosedLoopStart is the intended time of the latest iteration that the scheduler did not start.
-	lastClosedLoopStart atomic.Int64
+	lastClosedLoopStart      atomic.Int64
+	closedLoopIterationCount atomic.Int64
 
 	mutex     sync.Mutex
 	startTime time.Duration

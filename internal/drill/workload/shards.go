@@ -121,7 +121,7 @@ func (m *groupMember) drawShard(random *rand.Rand) *ownedShard {
 }
 
 func (t *shardsTask) finishSetup(ctx context.Context) error {
-	err := t.waitForConvergence(ctx, setupTimeout)
+	err := t.waitForConvergence(ctx, t.getAssignmentTimeout())
 	t.recordShardCount(clock.Now(), t.Task.ShardCount)
 	return err
 }
@@ -131,7 +131,7 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 	if err := clock.Sleep(ctx, time.Duration(t.replacementEnd.Load())-clock.Now()); err != nil {
 		return err
 	}
-	return t.waitForConvergence(ctx, setupTimeout)
+	return t.waitForConvergence(ctx, t.getAssignmentTimeout())
 }
 
 func (t *shardsTask) recordShardCount(sent time.Duration, shardCount int) {

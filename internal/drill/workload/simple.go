@@ -59,7 +59,7 @@ func (t *simpleTask) formatSharedPath(key int) string {
 func (t *simpleTask) scheduleLoad(start time.Duration) {
 	if t.Task.Rate == 0 || !t.Task.IsFinite() {
 		// A task without a bound may be joined at once, and still runs one iteration for each worker.
-		t.scheduleConsecutiveIterations(start, max(t.Task.IterationCount, 1))
+		t.scheduleConsecutiveIterations(start, t.Task.countConsecutiveIterations())
 	}
 	if t.Task.Rate == 0 {
 		return
@@ -91,6 +91,7 @@ func (t *simpleTask) scheduleConsecutiveIterations(start time.Duration, iteratio
 			for number := 0; number < iterationCount && w.loadContext.Err() == nil && !t.scheduler.hasEndedAt(intended); number++ {
 				t.lastClosedLoopStart.Store(int64(intended))
 				t.runIteration(iteration{worker: w, intended: intended, number: number})
+				t.closedLoopIterationCount.Add(1)
 				intended = clock.Now()
 			}
 		})

@@ -68,6 +68,10 @@ type Task struct {
 	// Rate is in iterations per second for all workers together. With 0, each worker runs its
 	// IterationCount iterations consecutively.
 	Rate float64 `json:"rate,omitempty"`
+	// IsSaturating makes each worker run iterations consecutively until the task ends.
+	IsSaturating bool `json:"saturating,omitempty"`
+	// PeakPercent, unless 0, makes the runner set Rate to this part of what the last saturating task achieved.
+	PeakPercent float64 `json:"peak_percent,omitempty"`
 
 	Protocol string `json:"protocol"`
 	// Pin is a replica target, such as "primary". The runner resolves it into Prepare.PinnedReplica.
@@ -192,7 +196,7 @@ func (t *Task) setOption(key, value string) (err error) {
 	case "sessions":
 		t.SessionCount, err = parseInteger(value, 2, 10*maxWorkerCount)
 	case "rate":
-		t.Rate, err = parsePositiveNumber(value, 10_000_000)
+		err = t.setRate(value)
 	case "load":
 		t.RateScale, err = parsePositiveNumber(value, 10_000)
 	case "client_per_session":
@@ -221,6 +225,9 @@ func (t *Task) resolveBounds(isBackground bool) error {
 		return errors.New("options duration and count are mutually exclusive")
 	}
 	hasIterations := slices.Contains(optionsByTask[t.Name], "count")
+	if t.IsSaturating && (t.IterationCount > 0 || t.Duration == 0 && !isBackground) {
+		return errors.New("rate=max needs duration in a do step, and excludes count")
+	}
 	if !t.IsFinite() && !isBackground {
 		if hasIterations {
 			t.IterationCount = 1
@@ -228,7 +235,7 @@ func (t *Task) resolveBounds(isBackground bool) error {
 			t.Duration = defaultFleetDuration
 		}
 	}
-	if hasIterations && t.Rate == 0 && t.IterationCount == 0 {
+	if hasIterations && t.Rate == 0 && t.IterationCount == 0 && !t.IsSaturating {
 		t.Rate = float64(defaultRatePerWorker * t.WorkerCount)
 	}
 	if minimum := (t.WorkerCount + 1) &^ 1; t.Name == TaskDispatch && t.SessionCount < minimum {
