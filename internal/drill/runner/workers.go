@@ -88,7 +88,7 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 		for _, m := range sliceMachines {
 			processCount := pool.roundUpToZones(pool.countProcesses(m, len(sliceMachines)), m, len(sliceMachines))
 			if round < processCount {
-				process := &workerProcess{machine: m, threadCount: max(m.CoreCount/processCount, 1)}
+				process := &workerProcess{machine: m, threadCount: max(pool.countCores(m)/processCount, 1)}
 				pool.processes = append(pool.processes, process)
 			}
 		}
