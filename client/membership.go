@@ -120,17 +120,10 @@ func (m *Membership) sendJoin(ctx context.Context, options JoinOptions) error {
 	if invalid != nil {
 		return newRejection(invalid)
 	}
-	err := m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
+	return m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
 		Path: m.path, SessionId: m.session.id, Name: options.Name, Weight: convertCount(options.Weight), Value: options.Value,
 		Labels: labels, Host: options.Host, Prepares: options.Prepare != nil, Settings: newGroupSettings(options.GroupOptions),
 	}}})
-	// During an upgrade, a replica of the previous release refuses these two fields. The worker can do without them.
-	hasUnknownField := errors.Is(err, ErrInvalidArgument) && strings.Contains(err.Error(), "does not define")
-	if hasUnknownField && (options.Host != "" || options.Prepare != nil) {
-		options.Host, options.Prepare = "", nil
-		return m.sendJoin(ctx, options)
-	}
-	return err
 }
 
 func (m *Membership) openWatcher(ctx context.Context) (err error) {

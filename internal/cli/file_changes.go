@@ -3,14 +3,12 @@ package cli
 import (
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/rookline/lockcell/internal/cli/filetree"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -81,9 +79,8 @@ func (f *changeFlags) changeFile(i *invocation, operation *wire.FileOperation) e
 	if err != nil {
 		return err
 	}
-	response, err := filetree.ExecuteWithGuard(f.emptyGuard, func(guard *wire.FileGuard) (*wire.Response, error) {
-		return i.executeMutation(string(f.requestID), &wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: transaction}})
-	})
+	request := &wire.Request{FileGuard: f.emptyGuard, Operation: &wire.Request_Transaction{Transaction: transaction}}
+	response, err := i.executeMutation(string(f.requestID), request)
 	if f.emptyGuard != nil && getErrorCode(err) == wire.Code_FAILED_PRECONDITION {
 		return newEmptyInputError(operation.GetPath())
 	} else if err != nil {
@@ -158,14 +155,6 @@ func (f *changeFlags) putEmptyInput(i *invocation, operation *wire.FileOperation
 
 // findStoredResult returns the result of transaction under f.requestID, or nil if the cell has none or lacks guards.
 func (f *changeFlags) findStoredResult(i *invocation, path string, transaction *wire.Transaction) (*wire.Response, error) {
-	// A state that ignores guards would execute transaction. Any other fails this guard, whose revision does not exist.
-	probe := &wire.Transaction{Conditions: []*wire.Condition{{Kind: wire.Condition_EXISTS, Path: path}}}
-	_, err := filetree.ExecuteWithGuard(&wire.FileGuard{Path: path, UnchangedAfterRevision: math.MaxUint64}, func(guard *wire.FileGuard) (*wire.Response, error) {
-		return i.execute(&wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: probe}})
-	})
-	if getErrorCode(err) != wire.Code_FAILED_PRECONDITION {
-		return nil, err
-	}
 	guard := &wire.FileGuard{Path: path, OnlyReplays: true}
 	response, err := i.executeMutation(string(f.requestID), &wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: transaction}})
 	if getErrorCode(err) == wire.Code_FAILED_PRECONDITION {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -177,16 +176,13 @@ func TestImportWithConcurrentWrite(t *testing.T) {
 
 // importBesideWrite prunes path to one file, and calls write before its first transaction. If lacksGuards is set, the
 // cell rejects them.
-func importBesideWrite(t *testing.T, cell *celltest.Cell, path string, lacksGuards bool, write func()) error {
+func importBesideWrite(t *testing.T, cell *celltest.Cell, path string, write func()) error {
 	t.Helper()
 	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
 	writeOnce := sync.OnceFunc(write)
 	tree := &filetree.Tree{Path: path, Execute: func(request *wire.Request) (*wire.Response, error) {
 		if request.GetTransaction() != nil {
 			writeOnce()
-		}
-		if lacksGuards && request.GetFileGuard() != nil {
-			return nil, errors.Join(client.ErrRejected, client.ErrInvalidArgument)
 		}
 		return rawclient.Execute(ctx, connection, request)
 	}}
@@ -196,7 +192,7 @@ func importBesideWrite(t *testing.T, cell *celltest.Cell, path string, lacksGuar
 
 func TestAtomicImportIsRepeatedAfterAnIrrelevantWrite(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	require.NoError(t, importBesideWrite(t, cell, "/c", false, func() { createEphemeralFile(t, cell, "/c/member") }))
+	require.NoError(t, importBesideWrite(t, cell, "/c", func() { createEphemeralFile(t, cell, "/c/member") }))
 	require.Equal(t, "newworker", runner.getOutput("get-files", "/c/a", "/c/member"))
 }
 
@@ -208,20 +204,6 @@ func TestGuardedImportShrinksAFileAboveTheStorageQuota(t *testing.T) {
 	files["small"] = "s"
 	runner.getOutput("import", createLocalTree(t, files), "/c", "--atomic", "--prune")
 	require.Equal(t, "s", runner.getOutput("get", "/c/small"))
-}
-
-func TestImportWithoutItsGuardKeepsTheRequestID(t *testing.T) {
-	cell, _ := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
-	tree := &filetree.Tree{Path: "/c", Execute: func(request *wire.Request) (*wire.Response, error) {
-		response, err := rawclient.Execute(ctx, connection, request)
-		if request.GetFileGuard() != nil { // The response is lost, and a gateway without guards rejects the next copy.
-			return nil, errors.Join(client.ErrRejected, client.ErrInvalidArgument)
-		}
-		return response, err
-	}}
-	_, err := tree.Import(ctx, createLocalTree(t, map[string]string{"a": "new"}), filetree.ImportOptions{IsAtomic: true, Prunes: true})
-	require.NoError(t, err)
 }
 
 func TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt(t *testing.T) {
@@ -245,12 +227,6 @@ func TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt(t *testing.T) {
 		_, err := tree.Import(ctx, createLocalTree(t, files), filetree.ImportOptions{IsAtomic: true, Prunes: true})
 		require.ErrorIs(t, err, expected, name)
 	}
-}
-
-func TestAtomicImportReportsAConflictInACellWithoutGuards(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	err := importBesideWrite(t, cell, "/c", true, func() { runner.putFile("/c/extra", "") })
-	require.ErrorContains(t, err, "verification failed: another client created")
 }
 
 func TestImportKeepsAnEphemeralFileThatIsCreatedAfterItsListing(t *testing.T) {

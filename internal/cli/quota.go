@@ -26,7 +26,7 @@ func newShowQuotaCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show", Aliases: []string{"ls"}, Short: "Show the usage and the limits", Args: cobra.NoArgs}
 	return newClientCommand(command, func(i *invocation, _ []string) error {
 		list, err := i.execute(&wire.Request{Operation: &wire.Request_ListQuotas{ListQuotas: &wire.ListQuotas{}}})
-		if err != nil && getErrorCode(err) != wire.Code_INVALID_ARGUMENT { // A replica of the previous release has no such request.
+		if err != nil {
 			return err
 		}
 		quotas := list.GetQuotas().GetQuotas()

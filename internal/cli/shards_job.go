@@ -186,10 +186,6 @@ func (j *shardJob) reportCrash() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.ctx), exitTimeout)
 	defer cancel()
 	for _, call := range j.owned {
-		status, _ := rawclient.Execute(ctx, j.cell, &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
-		if status.GetStatus().GetStateFormat() < wire.StateFormat5 {
-			return // The cell would count no crash, and would blame the shard after three reports.
-		}
 		_ = call.ReportFailure(ctx, errors.New("the command failed while it owned shards")) // The exit must not depend on the cell.
 		_, _ = rawclient.Execute(ctx, j.cell, &wire.Request{
 			SessionSecret: []byte(j.session.Secret()),

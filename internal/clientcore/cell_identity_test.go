@@ -2,14 +2,12 @@ package clientcore
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // aliasOffset is the difference between the alias ID and the cell ID in newCellStatus.
@@ -67,35 +65,6 @@ func TestClientKeepsItsCellWhileALearnedVoterAnswers(t *testing.T) {
 	m.runFor(time.Minute)
 	for _, h := range m.hosts {
 		require.EqualValues(t, 1, h.pool.CellID())
-	}
-}
-
-// The client receives the same frames as from an unrelated cell, which it must not follow.
-func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
-	for name, statuses := range map[string][2]*wire.GatewayStatus{
-		"both of 3a6293b":     {{CellId: 1, Serving: true}, {CellId: 2, Serving: true}},
-		"original of 3a6293b": {{CellId: 1, Serving: true}, newCellStatus(2, 1+aliasOffset)},
-		"copy of 3a6293b":     {newCellStatus(1), {CellId: 2, Serving: true}},
-	} {
-		for movedVoterCount := range tierVoterCount {
-			m := newTier(0)
-			m.replaceMembers(statuses[0], voterConfig.Endpoints...)
-			m.startClients(1, voterConfig)
-			m.runFor(time.Minute)
-			pool, directory := m.hosts[0].pool, m.directory
-			require.EqualValues(t, 1, pool.CellID(), name)
-			members := slices.Clone(directory.Members)
-			for index := range movedVoterCount {
-				address := fmt.Sprint("moved", index)
-				members[index] = &wire.MemberAddresses{Name: address, ClientAddress: address}
-				m.killMember(address)
-			}
-			m.setMembers(members)
-			m.directory = directory
-			m.replaceMembers(statuses[1], voterConfig.Endpoints...)
-			m.runFor(time.Minute)
-			knownissue.ExpectFailure(t, "clients-4", pool.CellID() == 2)
-		}
 	}
 }
 

@@ -26,6 +26,13 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)
 	s.addConflictCondition(status)
+	if err := s.mesh.CheckPeerReleases(); err != nil {
+		severity := wire.ConditionSeverity_REFUSING
+		if status.Ready {
+			severity = wire.ConditionSeverity_WARNING
+		}
+		status.AddCondition(severity, "member_outdated", "%v", err)
+	}
 	s.metrics.latency.AddConditions(status)
 	if credentials := s.config.Credentials; credentials != nil {
 		addCertificateCondition(status, credentials.GetExpiryTime())

@@ -17,7 +17,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -90,11 +89,7 @@ func (e *engine) sendSnapshot(peer string, header *peerwire.PeerMessage) error {
 	if err := framing.Write(connection, header); err != nil {
 		return err
 	}
-	writeSnapshot := e.writeSnapshot
-	if e.server.machine.Load().Position().Format < wire.StateFormat4 { // The receiver may run the previous release.
-		writeSnapshot = e.directory.WritePebbleSnapshot
-	}
-	err = streamState(e.ctx, connection, writeSnapshot)
+	err = streamState(e.ctx, connection, e.writeSnapshot)
 	if errors.Is(err, datadir.ErrSenderCorrupt) {
 		wakeup.Notify(e.scrubs.wakeups)
 	}

@@ -111,22 +111,20 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 }
 
 // The snapshot holds the flushed state of the data directory, so its installation changes no response.
-func TestReleasedSnapshotInstalls(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
-		t.Helper()
-		cell := startOnData(t, func(dataDirectory string) {
-			unpackDataDirectory(t, releaseDirectory, dataDirectory)
-			directory, err := datadir.Open(dataDirectory, datadir.Options{})
-			require.NoError(t, err)
-			stream, err := os.Open(filepath.Join(releaseDirectory, snapshotName))
-			require.NoError(t, err)
-			defer stream.Close()
-			snapshot, err := directory.ReceiveSnapshot(t.Context(), stream)
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(snapshot.Install(), directory.Close()))
-		})
-		requireTranscript(t, filepath.Join(releaseDirectory, directoryTranscriptName), cell.WaitForPrimary())
+func TestSnapshotOfThePreviousReleaseInstalls(t *testing.T) {
+	releaseDirectory := filepath.Join("testdata", previousRelease)
+	cell := startOnData(t, func(dataDirectory string) {
+		unpackDataDirectory(t, releaseDirectory, dataDirectory)
+		directory, err := datadir.Open(dataDirectory, datadir.Options{})
+		require.NoError(t, err)
+		stream, err := os.Open(filepath.Join(releaseDirectory, snapshotName))
+		require.NoError(t, err)
+		defer stream.Close()
+		snapshot, err := directory.ReceiveSnapshot(t.Context(), stream)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(snapshot.Install(), directory.Close()))
 	})
+	requireTranscript(t, filepath.Join(releaseDirectory, directoryTranscriptName), cell.WaitForPrimary())
 }
 
 func TestReleasedBackupRestores(t *testing.T) {

@@ -19,16 +19,6 @@ const maxGuardAttempts = 50
 // ErrConflict says that an atomic import changed nothing, because of the writes of another client.
 var ErrConflict = errors.New("the directory was changed during the import")
 
-// ExecuteWithGuard calls execute with guard, and again with nil if the cell rejects the request as invalid, as a
-// release without guards does. Both calls must use one request ID, because an upgraded replica may have had a copy.
-func ExecuteWithGuard(guard *wire.FileGuard, execute func(*wire.FileGuard) (*wire.Response, error)) (*wire.Response, error) {
-	response, err := execute(guard)
-	if guard != nil && errors.Is(err, client.ErrRejected) && errors.Is(err, client.ErrInvalidArgument) {
-		return execute(nil)
-	}
-	return response, err
-}
-
 // commitWithGuard commits transaction only if, since the first page of the listing, no file of unchanged has changed
 // and, if prunes is set, no permanent file was written. If a guard cannot list unchanged, it lists the files that may
 // change: otherPaths, and those that have failed an earlier attempt.
@@ -51,12 +41,9 @@ func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change
 		} else {
 			guard.PathHashes = hashPaths(maps.Keys(isUnchanged))
 		}
-		// The first execution stores an ID of the client's session in request. Unlike a key, that needs no storage quota.
 		request := newTransactionRequest(transaction)
-		response, err := ExecuteWithGuard(guard, func(guard *wire.FileGuard) (*wire.Response, error) {
-			request.FileGuard = guard
-			return t.executeMutation(request)
-		})
+		request.FileGuard = guard
+		response, err := t.executeMutation(request)
 		if !errors.Is(err, client.ErrRejected) || !errors.Is(err, client.ErrFailedPrecondition) {
 			return response, err
 		}

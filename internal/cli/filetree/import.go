@@ -46,7 +46,7 @@ func (t *Tree) Import(ctx context.Context, directory string, options ImportOptio
 	}
 	switch {
 	case options.IsAtomic:
-		err = t.importAtomically(ctx, root, plan, options)
+		err = t.importAtomically(root, plan, options)
 	case !options.IsDryRun:
 		err = t.importInBatches(ctx, root, plan)
 	}

@@ -26,7 +26,7 @@ func computeBootstrapChecksum(peers map[string]string, stateDigest uint64) uint6
 	return xxhash.Sum64String(fmt.Sprintf("%q %d", slices.Sorted(maps.Keys(peers)), stateDigest))
 }
 
-// These replace the bootstrap checksum, so that earlier releases form no cell with that replica either.
+// These replace the bootstrap checksum, so that no peer forms a cell with that replica.
 const (
 	setAsideDataChecksum = 1
 	// existingCellChecksum is that of an empty replica that has declined a genesis in maybeAdoptGenesis.

@@ -121,6 +121,8 @@ func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *t
 	current.replicas[index].isPaused = true
 	current.advanceTime(5 * time.Second)
 	primary := current.primary
+	require.True(t, primary.Propose(AppendPayloadHeader(nil))) // The forgotten log has one more incarnation.
+	current.advanceTime(time.Second)
 	require.Equal(t, returning.Term(), primary.Term())
 	require.LessOrEqual(t, returning.CommitIndex(), primary.CommitIndex())
 

@@ -62,7 +62,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		DiskStalled: n.isDiskStalled(), WriteLatencyNs: int64(n.progress.writeLatency),
 		Electing: n.isElecting(), DiskTrust: n.rejoin.GetDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
-		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: n.incarnations.AreRecorded(),
+		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: true,
 		ReceiverIncarnation: n.incarnations.FindLatest(receiver.RaftID), SupportedStateFormat: wire.StateFormatVersion,
 		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember,
 		MaxCounterOffset: n.getMaxGeneration() * generation.Step,

@@ -30,9 +30,6 @@ func DecodeIncarnation(entry *raftpb.Entry) *peerwire.Admission {
 	return decoded
 }
 
-// SetStateFormat reports the format of the applied state.
-func (n *Node) SetStateFormat(format uint32) { n.incarnations.SetStateFormat(format) }
-
 // getOwnIncarnation relies on detectSupersession, which keeps the admission of a successor out of a verified log.
 func (n *Node) getOwnIncarnation() uint64 {
 	if n.rejoin.GetDiskTrust() != peerwire.DiskTrust_DISK_VERIFIED {
@@ -43,7 +40,7 @@ func (n *Node) getOwnIncarnation() uint64 {
 
 // isOwnIncarnationDelivered reports whether the disk may count as verified once it has caught up.
 func (n *Node) isOwnIncarnationDelivered() bool {
-	if n.rejoin.GetDiskTrust() == peerwire.DiskTrust_DISK_VERIFIED || !n.incarnations.AreRecorded() {
+	if n.rejoin.GetDiskTrust() == peerwire.DiskTrust_DISK_VERIFIED {
 		return true
 	}
 	latest := n.incarnations.FindLatest(n.identity.RaftId)
@@ -62,8 +59,7 @@ func (n *Node) getCountedIncarnation(raftID uint64) uint64 {
 
 // isCounted reports whether the primary may count message toward a quorum. It is true on a backup.
 func (n *Node) isCounted(message *peerwire.PeerMessage) bool {
-	return n.leadership == nil || !n.incarnations.AreRecorded() ||
-		message.Incarnation == n.getCountedIncarnation(message.FromId)
+	return n.leadership == nil || message.Incarnation == n.getCountedIncarnation(message.FromId)
 }
 
 // AcceptsHeartbeatReply reports whether message is from the process that counts as its sender. The voters of a cold
@@ -74,9 +70,6 @@ func (n *Node) AcceptsHeartbeatReply(message *peerwire.PeerMessage) bool {
 
 // listCountedIncarnations returns peerwire.ReadIndex.VoterIncarnations.
 func (n *Node) listCountedIncarnations() []uint64 {
-	if !n.incarnations.AreRecorded() {
-		return nil
-	}
 	counted := slices.Concat(n.configuration.Raft.Voters, n.configuration.Raft.VotersOutgoing)
 	for i, raftID := range counted {
 		counted[i] = n.getCountedIncarnation(raftID)
@@ -90,13 +83,6 @@ func (n *Node) proposeVoterIncarnations(votes recovery.Tally) {
 		if raftID := vote.Message.GetFrom(); n.incarnations.IsNew(raftID, vote.Incarnation, vote.Trust) {
 			n.raft.Propose(encodeAdmission(&peerwire.Admission{RaftId: raftID, Nonce: vote.Incarnation}))
 		}
-	}
-}
-
-// maybeProposeOwnIncarnation is for the winner of a cold start that applied the upgrade to format 5 only afterwards.
-func (n *Node) maybeProposeOwnIncarnation() {
-	if n.incarnations.IsNew(n.identity.RaftId, n.nonce, n.rejoin.GetDiskTrust()) {
-		n.Propose(encodeAdmission(&peerwire.Admission{RaftId: n.identity.RaftId, Nonce: n.nonce}))
 	}
 }
 

@@ -164,7 +164,6 @@ func (n *Node) tickPrimary() {
 		n.updateCommonGap()
 		n.updateReplicatedIndex()
 		n.repairMembership()
-		n.maybeProposeOwnIncarnation()
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // committed. A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to
 // continue. A verified voter gets a copy only on request, so that ordinary elections and partitions cause none.
 const (
-	// logSuffixType is the message type of such a copy. Earlier releases ignore it. Without entries it requests a copy
+	// logSuffixType is the message type of such a copy. Without entries it requests a copy
 	// for the candidate whose Raft ID is in its context, which the reply repeats, or without a context for its sender.
 	logSuffixType = raftpb.MsgProp
 	// logSuffixRetryInterval separates two copies of the same entries.

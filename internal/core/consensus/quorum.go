@@ -22,7 +22,7 @@ type firstCommit struct {
 func (n *Node) commitsOnAnyMajority(votes recovery.Tally) bool {
 	return n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
 		return votes.IsVerified(raftID) || votes.Contains(raftID) &&
-			(n.arePredecessorsSuperseded(votes[votes.FindSender(raftID)]) || !n.incarnations.AreRecorded())
+			n.arePredecessorsSuperseded(votes[votes.FindSender(raftID)])
 	}) == 0
 }
 

@@ -63,7 +63,6 @@ func (n *Node) continueRecovery(status *peerwire.PeerStatus, isFirstAnswer bool)
 	if n.IsCaughtUp() || status.EchoNonce != n.nonce {
 		return
 	}
-	n.incarnations.RecordPeerStatus(status)
 	if isFirstAnswer {
 		n.rejoin.RaiseMinTerm(status.Term)
 	}

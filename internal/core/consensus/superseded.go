@@ -33,8 +33,7 @@ func (n *Node) listUnverifiedStarts() (starts []unverifiedStart) {
 		}
 	}
 	mayVote := func(raftID uint64) bool { return electors.GetTrust(raftID) != peerwire.DiskTrust_DISK_OUTDATED }
-	if !n.incarnations.AreRecorded() || n.configuration.Voters.CountAbsent(mayVote) > 0 ||
-		len(starts) > len(recovery.SupersededIncarnations{}) {
+	if n.configuration.Voters.CountAbsent(mayVote) > 0 || len(starts) > len(recovery.SupersededIncarnations{}) {
 		return nil
 	}
 	return starts

@@ -122,7 +122,7 @@ func TestDrainEndsAlthoughEveryPreparationTimesOut(t *testing.T) {
 
 // Replicas of the previous release apply the same commands until the upgrade.
 func TestNothingIsPreparedInStateFormat3(t *testing.T) {
-	f := newFleetWithFormat(t, "shard_count:12", wire.CommonStateFormat)
+	f := newFleetWithFormat(t, "shard_count:12", wire.StateFormat3)
 	workers := f.startPreparing(4)
 	f.executeAs(workers[0], "leave_group", "")
 	f.reportFailures(workers[1])
@@ -131,7 +131,7 @@ func TestNothingIsPreparedInStateFormat3(t *testing.T) {
 	f.requireBalance(workers[3])
 	for _, entry := range f.log {
 		for _, batch := range entry.Body.Batches {
-			require.Nil(t, batch.Commands[0].Request.CheckStateFormat(wire.CommonStateFormat))
+			require.Nil(t, batch.Commands[0].Request.CheckStateFormat(wire.StateFormat3))
 		}
 	}
 }

@@ -27,11 +27,14 @@ type formatUpgrade struct {
 // getUpgradeFormat returns the value of logwire.Entry.StateFormat: the newest format that all members support, or 0 if
 // the state has it. Every entry requests the upgrade until the primary has applied one.
 func (p *Proposer) getUpgradeFormat() uint32 {
-	// A voter that is being removed is no member, but the end of the joint configuration may still need it.
-	if p.position.Format == state.FormatVersion || len(p.node.Membership().GetOutgoingVoterIds()) > 0 {
+	if p.position.Format == state.FormatVersion {
 		return 0
 	}
 	format := uint32(state.FormatVersion)
+	// A voter that is being removed is no member, but the end of the joint configuration may still need it.
+	if len(p.node.Membership().GetOutgoingVoterIds()) > 0 {
+		format = wire.CommonStateFormat
+	}
 	for _, member := range p.node.Membership().GetMembers() {
 		format = min(format, p.getSupportedFormat(member.Name))
 	}
@@ -51,9 +54,14 @@ func (p *Proposer) getSupportedFormat(memberName string) uint32 {
 	return wire.CommonStateFormat
 }
 
-// AddUpgradeCondition adds a warning, so that a rolling upgrade can wait for a healthy cell after each member.
+// AddUpgradeCondition adds a warning, so that a rolling upgrade can wait for a healthy cell after each member. It also
+// names the members that cannot read the state, because they have returned to the previous release after the upgrade.
 func (p *Proposer) AddUpgradeCondition(status *wire.ReplicaStatus) {
-	if p.term == nil || p.position.Format == state.FormatVersion {
+	if p.term == nil {
+		return
+	}
+	if p.position.Format == state.FormatVersion {
+		p.addOutdatedMemberCondition(status)
 		return
 	}
 	var names []string
@@ -71,6 +79,20 @@ func (p *Proposer) AddUpgradeCondition(status *wire.ReplicaStatus) {
 			p.position.Format,
 			strings.Join(names, ", "),
 		)
+	}
+}
+
+func (p *Proposer) addOutdatedMemberCondition(status *wire.ReplicaStatus) {
+	var names []string
+	for _, member := range p.node.Membership().GetMembers() {
+		if report, ok := p.term.upgrade.supportedByName[member.Name]; ok && report.format < p.position.Format {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) > 0 {
+		status.AddCondition(wire.ConditionSeverity_WARNING, "member_outdated",
+			"these members cannot read state format %d; start them with this release: %s",
+			p.position.Format, strings.Join(names, ", "))
 	}
 }
 

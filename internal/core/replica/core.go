@@ -99,7 +99,6 @@ func (c *Core) Advance(now time.Duration) {
 	c.now = now
 	c.Node.Advance(now)
 	c.proposer.Advance(now)
-	c.SetStateFormat(c.position.Format)
 }
 
 // Step processes a message that router.Accepts rejects. The sender can be this replica's own router.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // confirmationTimeout is how long a backup waits for the other voters before it relays its reads to the primary.
@@ -46,7 +45,7 @@ func (r *Router) requestReadIndex() {
 	r.checkConfirmationTimeout()
 	if r.view.Lagging || reads.timedOut != nil {
 		for _, call := range reads.fresh {
-			r.relayRead(call)
+			r.enqueue(call)
 		}
 		reads.fresh = nil
 	}
@@ -79,15 +78,6 @@ func (r *Router) requestReadIndex() {
 	sendRequest := func(peer string) { r.effects.Send(peer, &peerwire.PeerMessage{ReadIndexRequest: request}) }
 	sendRequest(r.view.Primary)
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
-}
-
-func (r *Router) relayRead(call *Call) {
-	if call.Request.IsFormat4Read() && r.view.StateFormat < wire.StateFormat4 {
-		call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE,
-			"replica %q cannot read its own state, and the primary may run a release that lacks this request", r.name))
-		return
-	}
-	r.enqueue(call)
 }
 
 // checkConfirmationTimeout detects that this replica reaches the primary but no majority, which the primary may still

@@ -337,19 +337,3 @@ func TestExpiredCallsAreNotSentToTheNextPrimary(t *testing.T) {
 	f.router.Flush()
 	require.Empty(t, f.takeSentTokens())
 }
-
-func TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed(t *testing.T) {
-	for _, request := range []*wire.Request{
-		{Operation: &wire.Request_ListShards{ListShards: &wire.ListShards{Filter: wire.ListShards_UNSERVED}}},
-		{Operation: &wire.Request_ListQuotas{ListQuotas: &wire.ListQuotas{}}},
-	} {
-		f := newFixture(t, View{Primary: "primary", Lagging: true, StateFormat: wire.CommonStateFormat})
-		call := f.submit(request)
-		require.Equal(t, wire.Code_UNAVAILABLE, f.responses[call].GetError().GetCode())
-		require.Empty(t, f.commands)
-
-		f = newFixture(t, View{Primary: "primary", Lagging: true, StateFormat: wire.StateFormat4})
-		f.submit(request)
-		require.Len(t, f.commands, 1)
-	}
-}

@@ -102,6 +102,9 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	if err = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &dialer); err != nil {
 		return err
 	}
+	if dialer.ProcessId == 0 {
+		return m.refuseRelease(preamble.From)
+	}
 	peer := endpoint{preamble.From, dialer.PeerAddress}
 	if err = m.checkDialer(peer, dialer.ProcessId); err == nil {
 		m.addSocket(raw, socket, peer, dialer.ProcessId)

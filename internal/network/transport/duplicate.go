@@ -25,7 +25,7 @@ func (l *link) publishProcessID() {
 // checkDialer refuses a process that would take a working link from the one that answers at the peer's address.
 // If none answers, the peer may be able to connect only in this direction. Consensus is safe with either process.
 func (m *Mesh) checkDialer(peer endpoint, dialerID uint64) error {
-	if currentID, isConnected := m.processIDByEndpoint.Load(peer); dialerID == 0 || !isConnected || currentID == dialerID {
+	if currentID, isConnected := m.processIDByEndpoint.Load(peer); !isConnected || currentID == dialerID {
 		return nil
 	}
 	if listenerID := m.requestProcessID(peer); listenerID != 0 && listenerID != dialerID {

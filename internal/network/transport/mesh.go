@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -94,6 +95,7 @@ type Mesh struct {
 
 	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
 	processIDByEndpoint sync.Map
+	latestRefusal       atomic.Pointer[releaseRefusal]
 
 	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
@@ -109,7 +111,9 @@ func NewMesh(config MeshConfig) *Mesh {
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
 		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
-		hello: &peerwire.PeerHello{PeerAddress: config.Address, ProcessId: rand.Uint64() | 1},
+		hello: &peerwire.PeerHello{
+			PeerAddress: config.Address, ProcessId: rand.Uint64() | 1, ExcludesEarlierReleases: true,
+		},
 	}
 	m.failedDials.Wake = m.Wake
 	m.ctx, m.cancel = context.WithCancel(context.Background())

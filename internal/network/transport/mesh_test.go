@@ -25,6 +25,8 @@ import (
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -551,6 +553,28 @@ func TestOtherProtocolVersionIsRefusedInBothDirections(t *testing.T) {
 		require.NoError(t, errors.Join(err, accepted.Close())) // Version 1 closes without an answer.
 		time.Sleep(time.Millisecond)
 		require.Regexp(t, "peer connection rejected.*version 1.*stop all replicas.*\n.*cannot connect to peer.*stop all replicas", a.readLog())
+	})
+}
+
+func TestReleaseBefore65b3af6IsRefusedInBothDirections(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork := &virtualtime.Network{}
+		a := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA})
+		dialed, err := virtualNetwork.Dial(t.Context(), addressA)
+		require.NoError(t, err)
+		_, err = dialed.Write(Preamble{Version: peerwire.PeerProtocolVersion, From: "b", To: "a"}.Encode())
+		require.NoError(t, err)
+		// Those releases send and expect a Member in place of a PeerHello.
+		require.NoError(t, framing.Write(dialed, &peerwire.Member{PeerAddress: addressB}))
+		received, err := io.ReadAll(dialed)
+		require.NoError(t, err)
+		require.Equal(t, preambleMagic, string(received))
+		require.Contains(t, a.readLog(), "upgrade the cell to 65b3af6 first")
+		require.ErrorContains(t, a.mesh.CheckPeerReleases(), `member "b" runs a release before 65b3af6`)
+		require.Error(t, new(peerwire.Member).UnmarshalVT(wire.AppendMessage(nil, a.mesh.hello)))
+
+		time.Sleep(refusalLifetime)
+		require.NoError(t, a.mesh.CheckPeerReleases())
 	})
 }
 

@@ -1224,6 +1224,7 @@ type PeerStatus struct {
 	// The latest incarnation of the receiver's Raft ID in the sender's log.
 	ReceiverIncarnation *Admission `protobuf:"bytes,45,opt,name=receiver_incarnation,json=receiverIncarnation,proto3" json:"receiver_incarnation,omitempty"`
 	// The sender knows that the cell records incarnations, so its disk does not become verified without one.
+	// Only a member of 65b3af6 can send false.
 	RecordsIncarnations bool   `protobuf:"varint,82,opt,name=records_incarnations,json=recordsIncarnations,proto3" json:"records_incarnations,omitempty"`
 	MembershipVersion   uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set if the receiver's version is older.
@@ -1498,7 +1499,7 @@ type ReadIndex struct {
 	Index            uint64   `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	VoterIds         []uint64 `protobuf:"fixed64,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	OutgoingVoterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
-	// The incarnation whose reply counts, for each of voter_ids and then of outgoing_voter_ids. Empty before state format 5.
+	// The incarnation whose reply counts, for each of voter_ids and then of outgoing_voter_ids.
 	VoterIncarnations []uint64 `protobuf:"fixed64,10,rep,packed,name=voter_incarnations,json=voterIncarnations,proto3" json:"voter_incarnations,omitempty"`
 	// The primary holds a master lease, so index needs no confirmation.
 	Leased        bool `protobuf:"varint,8,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -1612,8 +1613,7 @@ type TrafficExchange struct {
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Request *wire.GetTraffic       `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Report  *wire.Traffic          `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	// Replaces PeerMessage.cell_id, which stays 0. The previous release would otherwise take the message for one of
-	// consensus, and forget the sender's Raft ID.
+	// Replaces PeerMessage.cell_id, which stays 0.
 	CellId        uint64 `protobuf:"fixed64,4,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1796,7 +1796,7 @@ type Admission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Nonce uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// If set, nonce becomes the incarnation of this Raft ID, and supersedes its earlier ones. Since state format 5.
+	// If set, nonce becomes the incarnation of this Raft ID, and supersedes its earlier ones.
 	RaftId uint64 `protobuf:"fixed64,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// The position of the entry. Unset in the entry itself.
 	Position      *LogPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
@@ -1866,7 +1866,9 @@ func (x *Admission) GetPosition() *LogPosition {
 type PeerHello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// Random for each process; 0 from release 3a6293b.
+	// Always true. Releases before 65b3af6 expect another wire type in this field, so they close the connection.
+	ExcludesEarlierReleases bool `protobuf:"varint,3,opt,name=excludes_earlier_releases,json=excludesEarlierReleases,proto3" json:"excludes_earlier_releases,omitempty"`
+	// Random for each process. Releases before 65b3af6 send none, and are refused.
 	ProcessId     uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1907,6 +1909,13 @@ func (x *PeerHello) GetPeerAddress() string {
 		return x.PeerAddress
 	}
 	return ""
+}
+
+func (x *PeerHello) GetExcludesEarlierReleases() bool {
+	if x != nil {
+		return x.ExcludesEarlierReleases
+	}
+	return false
 }
 
 func (x *PeerHello) GetProcessId() uint64 {
@@ -2606,11 +2615,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x06R\x06raftId\x124\n" +
-	"\bposition\x18\x04 \x01(\v2\x18.lockcell.v1.LogPositionR\bposition\"Y\n" +
+	"\bposition\x18\x04 \x01(\v2\x18.lockcell.v1.LogPositionR\bposition\"\x9b\x01\n" +
 	"\tPeerHello\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12:\n" +
+	"\x19excludes_earlier_releases\x18\x03 \x01(\bR\x17excludesEarlierReleases\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x06\"\x9c\x01\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9c\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +

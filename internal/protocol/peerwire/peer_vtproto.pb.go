@@ -1606,6 +1606,16 @@ func (m *PeerHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x31
 	}
+	if m.ExcludesEarlierReleases {
+		i--
+		if m.ExcludesEarlierReleases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.PeerAddress) > 0 {
 		i -= len(m.PeerAddress)
 		copy(dAtA[i:], m.PeerAddress)
@@ -2684,6 +2694,9 @@ func (m *PeerHello) SizeVT() (n int) {
 	l = len(m.PeerAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExcludesEarlierReleases {
+		n += 2
 	}
 	if m.ProcessId != 0 {
 		n += 9
@@ -6822,6 +6835,26 @@ func (m *PeerHello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PeerAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesEarlierReleases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesEarlierReleases = bool(v != 0)
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
@@ -11992,6 +12025,26 @@ func (m *PeerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PeerAddress = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesEarlierReleases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesEarlierReleases = bool(v != 0)
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)

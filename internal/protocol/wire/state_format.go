@@ -3,11 +3,12 @@ package wire
 // The formats of the replicated state.
 const (
 	OldestStateFormat = 2
-	// CommonStateFormat is supported by every replica that speaks this peer protocol.
-	CommonStateFormat = 3
+	StateFormat3      = 3
 	StateFormat4      = 4
 	StateFormat5      = 5
 	StateFormat6      = 6
+	// CommonStateFormat is supported by every release that may run beside this one.
+	CommonStateFormat = StateFormat5
 	// StateFormatVersion is the newest format that this program supports.
 	StateFormatVersion = StateFormat6
 )
@@ -18,13 +19,8 @@ var format4Predicates = []func(*Request) bool{
 	isQuotaChange,
 }
 
-// IsFormat4Read reports whether a primary of release 1753e31 would misread r, if a lagging gateway relayed it.
-func (r *Request) IsFormat4Read() bool {
-	return r.GetListQuotas() != nil || r.GetListShards().GetFilter() != ListShards_OWNED
-}
-
 // CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log
-// that replicas of the previous release still apply.
+// whose rules would ignore that feature.
 func (r *Request) CheckStateFormat(format uint32) *Error {
 	if format >= StateFormat4 {
 		return nil

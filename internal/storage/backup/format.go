@@ -15,7 +15,7 @@ const (
 	magic = "lockcell backup\n"
 	// FormatVersion is the version of the file's framing.
 	FormatVersion = 2
-	// formatWithoutLineage is written for the states that earlier releases can restore.
+	// formatWithoutLineage is that of the releases before 65b3af6.
 	formatWithoutLineage = 1
 	maxLineageIDCount    = 1 << 10
 

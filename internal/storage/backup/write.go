@@ -12,7 +12,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -41,10 +40,6 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader, genesis *peerwire.G
 }
 
 func writeHeader(output *bufio.Writer, position state.Position, lineageIDs []uint64) {
-	if position.Format < wire.StateFormat5 {
-		_ = binary.Write(output, binary.BigEndian, fileHeader{formatWithoutLineage, position.Format, position.Revision, position.Index})
-		return
-	}
 	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, position.Format, position.Revision, position.Index})
 	_, _ = output.Write(binary.AppendUvarint(nil, uint64(len(lineageIDs))))
 	_ = binary.Write(output, binary.BigEndian, lineageIDs)

@@ -21,11 +21,7 @@ import (
 )
 
 // A snapshot stream is a header, a tar archive of the files of a state, and the CRC-32C of both.
-const (
-	snapshotHeader = "lockcell snapshot 0002\n"
-	// pebbleSnapshotHeader precedes the files of a Pebble database.
-	pebbleSnapshotHeader = "lockcell snapshot 0001\n"
-)
+const snapshotHeader = "lockcell snapshot 0002\n"
 
 // snapshotChunkBytes is the unit of reads, writes and rate limiting.
 const snapshotChunkBytes = 128 << 10
@@ -36,12 +32,12 @@ const maxUnfinishedFiles = 4
 // fileNamePattern matches the names of a state's files, none of which leaves its directory.
 var fileNamePattern = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
 
-func writeArchive(w io.Writer, header string, exportFiles func(disk.FileVisitor) error) error {
+func writeArchive(w io.Writer, exportFiles func(disk.FileVisitor) error) error {
 	checksum := crc32.New(disk.CastagnoliTable)
 	// The buffer keeps its first error, and Flush returns it.
 	buffered := bufio.NewWriterSize(w, snapshotChunkBytes)
 	output := io.MultiWriter(checksum, buffered)
-	_, _ = io.WriteString(output, header)
+	_, _ = io.WriteString(output, snapshotHeader)
 	archive := tar.NewWriter(output)
 	buffer := make([]byte, snapshotChunkBytes)
 	err := exportFiles(func(name string, sizeBytes int64, content io.Reader) error {
@@ -61,24 +57,23 @@ func writeArchive(w io.Writer, header string, exportFiles func(disk.FileVisitor)
 	return buffered.Flush()
 }
 
-// readArchiveHeader returns snapshotHeader or pebbleSnapshotHeader.
-func readArchiveHeader(r io.Reader) (string, error) {
+func readArchiveHeader(r io.Reader) error {
 	header := make([]byte, len(snapshotHeader))
 	if _, err := io.ReadFull(r, header); err != nil {
-		return "", fmt.Errorf("read header: %w", err)
+		return fmt.Errorf("read header: %w", err)
 	}
-	if string(header) != snapshotHeader && string(header) != pebbleSnapshotHeader {
-		return "", fmt.Errorf("%w: header is %q, expected %q", ErrInvalidSnapshot, header, snapshotHeader)
+	if string(header) != snapshotHeader {
+		return fmt.Errorf("%w: header is %q, expected %q", ErrInvalidSnapshot, header, snapshotHeader)
 	}
-	return string(header), nil
+	return nil
 }
 
-// extractArchive durably stores the files that follow header in the directory at path. It syncs each file while the
-// next ones arrive.
-func extractArchive(ctx context.Context, header string, r io.Reader, fs vfs.FS, path string) error {
+// extractArchive durably stores the files that follow the header in the directory at path. It syncs each file while
+// the next ones arrive.
+func extractArchive(ctx context.Context, r io.Reader, fs vfs.FS, path string) error {
 	finishers, ctx := errgroup.WithContext(ctx)
 	finishers.SetLimit(maxUnfinishedFiles)
-	err := extractFiles(header, &cancellableReader{ctx, r}, fs, path, func(file vfs.File) {
+	err := extractFiles(&cancellableReader{ctx, r}, fs, path, func(file vfs.File) {
 		finishers.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
 	})
 	if err := cmp.Or(finishers.Wait(), err); err != nil {
@@ -88,9 +83,9 @@ func extractArchive(ctx context.Context, header string, r io.Reader, fs vfs.FS, 
 }
 
 // extractFiles passes each written file to finishFile, which must close it.
-func extractFiles(streamHeader string, r io.Reader, fs vfs.FS, path string, finishFile func(vfs.File)) error {
+func extractFiles(r io.Reader, fs vfs.FS, path string, finishFile func(vfs.File)) error {
 	checksum := crc32.New(disk.CastagnoliTable)
-	_, _ = io.WriteString(checksum, streamHeader)
+	_, _ = io.WriteString(checksum, snapshotHeader)
 	input := io.TeeReader(r, checksum)
 	archive := tar.NewReader(input)
 	buffer := make([]byte, snapshotChunkBytes)

@@ -2,8 +2,6 @@ package datadir
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +19,7 @@ func (d *Directory) convertDirectory() error {
 	previousName, name := d.metadata.Load().StateName, generateName(statePrefix)
 	d.options.Logger.Info("converting the data directory of an earlier release")
 	d.removals.Wait() // An interrupted conversion may hold the space that this one needs.
-	state, err := d.convertState(context.Background(), previousName, name)
+	state, err := d.convertState(previousName, name)
 	if err != nil {
 		d.scheduleRemoval(name)
 		return fmt.Errorf("convert the state of an earlier release: %w", err)
@@ -36,7 +34,7 @@ func (d *Directory) convertDirectory() error {
 }
 
 // convertState durably creates the state with name from the Pebble database with sourceName.
-func (d *Directory) convertState(ctx context.Context, sourceName, name string) (*filestore.Store, error) {
+func (d *Directory) convertState(sourceName, name string) (*filestore.Store, error) {
 	var state *filestore.Store
 	err := d.runWhileOpen(func() (err error) {
 		state, err = filestore.Create(d.joinPath(name), d.options.getStoreOptions())
@@ -50,13 +48,12 @@ func (d *Directory) convertState(ctx context.Context, sourceName, name string) (
 		readErr = pebblestore.Read(d.options.FS, d.joinPath(sourceName), func(source kv.Reader) error {
 			return kv.VisitRecords(source, func(key, value []byte) error {
 				destination.Set(key, value)
-				d.processedBytes.Add(int64(len(key) + len(value)))
-				return errors.Join(ctx.Err(), state.Err())
+				return state.Err()
 			})
 		})
 	})
-	// In this order, an interruption does not pass for damage in the source.
-	if err := cmp.Or(ctx.Err(), writeErr, readErr, disk.SyncDirectory(d.options.FS, d.dataPath)); err != nil {
+	// In this order, a failed write does not pass for damage in the source.
+	if err := cmp.Or(writeErr, readErr, disk.SyncDirectory(d.options.FS, d.dataPath)); err != nil {
 		state.Close()
 		return nil, err
 	}

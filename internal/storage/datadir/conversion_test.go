@@ -1,25 +1,36 @@
 package datadir
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 var populatedContent = content{identity: "identity", lastIndex: 10, appliedIndex: 10}
+
+// newPebbleOptions gives the tables the layout of the earlier releases, with values in blob files.
+func newPebbleOptions(fs vfs.FS) *pebble.Options {
+	options := &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true}
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 96, MaxBlobReferenceDepth: 128, TargetGarbageRatio: 1,
+		}
+	}
+	return options
+}
 
 // populatePebbleDirectory is populateDirectory in the format of the earlier releases.
 func populatePebbleDirectory(t *testing.T, fs vfs.FS, path string) {
@@ -27,11 +38,12 @@ func populatePebbleDirectory(t *testing.T, fs vfs.FS, path string) {
 	populateDirectory(t, path, Options{FS: fs, LogSegmentBytes: 16 << 10})
 	statePath, records := fs.PathJoin(path, dataName, initialStateName), kv.NewMemoryStore()
 	require.NoError(t, errors.Join(fs.RemoveAll(statePath), createDirectory(fs, statePath), commitRange(records, 1, 10)))
-	require.NoError(t, pebblestore.ExportFiles(records, func(name string, _ int64, file io.Reader) error {
-		data, err := io.ReadAll(file)
-		disktest.WriteFile(t, fs, fs.PathJoin(statePath, name), data)
-		return err
+	database, err := pebble.Open(statePath, newPebbleOptions(fs))
+	require.NoError(t, err)
+	require.NoError(t, kv.VisitRecords(records, func(key, value []byte) error {
+		return database.Set(key, value, pebble.NoSync)
 	}))
+	require.NoError(t, errors.Join(database.Flush(), database.Close()))
 	stored := metadata{Version: pebbleFormatVersion, StateName: initialStateName, Identity: []byte("identity")}
 	require.NoError(t, writeMetadata(fs, fs.PathJoin(path, dataName), stored))
 }
@@ -138,19 +150,6 @@ func TestConversionCopiesNoTruncatedFile(t *testing.T) {
 			require.ErrorIs(t, err, kv.ErrCorrupt, "%s with %d bytes", path, length)
 		}
 	}
-}
-
-func TestPebbleSnapshotOfSeveralTablesInstalls(t *testing.T) {
-	const lastIndex = 7000
-	options := Options{FS: vfs.NewMem()}
-	sender, receiver := openDirectory(t, "/sender", options), openDirectory(t, "/receiver", options)
-	require.NoError(t, commitRange(sender.Store(), 1, lastIndex))
-	var stream bytes.Buffer
-	require.NoError(t, sender.WritePebbleSnapshot(t.Context(), &stream))
-	snapshot, err := receiver.ReceiveSnapshot(t.Context(), &stream)
-	require.NoError(t, err)
-	require.NoError(t, snapshot.Install())
-	requireState(t, receiver.Store(), lastIndex)
 }
 
 func TestLogOfAnUnconvertedDirectoryIsReclaimed(t *testing.T) {

@@ -128,7 +128,6 @@ func (l *lifecycle) runSteps() error {
 	l.runStep(content{"a", 4, 5, 5}, func() error { return l.directory.Log().Truncate(4, 0) }, syncLog)
 	l.runStep(content{"b", 4, 5, 5}, func() error { return l.directory.SaveIdentity([]byte("b")) })
 	l.runStep(content{"b", 4, 5, 5}, closeDirectory, open, func() error { return l.directory.WriteSnapshot(context.Background(), &bytes.Buffer{}) })
-	l.runStep(content{"b", 4, 5, 5}, func() error { return l.directory.WritePebbleSnapshot(context.Background(), &bytes.Buffer{}) })
 	l.runStep(content{"b", 4, 5, snapshotIndex}, l.installSnapshot)
 	l.runStep(content{"b", snapshotIndex, snapshotIndex, snapshotIndex}, func() error { return l.directory.Log().Reset(snapshotIndex, 1) })
 	addEntry("b", snapshotIndex, snapshotIndex+1)

@@ -9,7 +9,6 @@ import (
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 var (
@@ -30,27 +29,16 @@ type Snapshot struct {
 // WriteSnapshot streams a copy of the state that holds at least every batch committed before
 // the call. Cancelling ctx does not interrupt a blocked write to w.
 func (d *Directory) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	return d.writeSnapshot(ctx, w, snapshotHeader, d.state.Load().ExportFiles)
+	return d.writeSnapshot(ctx, w, d.state.Load().ExportFiles)
 }
 
 // WriteFlushedSnapshot is WriteSnapshot for the state as of the last flush.
 func (d *Directory) WriteFlushedSnapshot(ctx context.Context, w io.Writer) error {
-	return d.writeSnapshot(ctx, w, snapshotHeader, d.state.Load().ExportFlushedFiles)
+	return d.writeSnapshot(ctx, w, d.state.Load().ExportFlushedFiles)
 }
 
-// WritePebbleSnapshot is WriteSnapshot in the format of the previous release, which is slower on both sides.
-func (d *Directory) WritePebbleSnapshot(ctx context.Context, w io.Writer) error {
-	state := d.state.Load()
-	return d.writeSnapshot(ctx, w, pebbleSnapshotHeader, func(visit disk.FileVisitor) error {
-		if err := state.Flush(); err != nil {
-			return err
-		}
-		return pebblestore.ExportFiles(state, visit)
-	})
-}
-
-func (d *Directory) writeSnapshot(ctx context.Context, w io.Writer, header string, exportFiles func(disk.FileVisitor) error) error {
-	if err := writeArchive(&limitedWriter{ctx, d.snapshotLimiter, w}, header, exportFiles); err != nil {
+func (d *Directory) writeSnapshot(ctx context.Context, w io.Writer, exportFiles func(disk.FileVisitor) error) error {
+	if err := writeArchive(&limitedWriter{ctx, d.snapshotLimiter, w}, exportFiles); err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
 	return nil
@@ -72,7 +60,7 @@ func (d *Directory) ReceiveSnapshot(ctx context.Context, r io.Reader) (*Snapshot
 	return nil, fmt.Errorf("receive snapshot: %w", attributeToSender(err))
 }
 
-// GetProcessedBytes returns a counter that grows while ReceiveSnapshot verifies or converts what it has received.
+// GetProcessedBytes returns a counter that grows while ReceiveSnapshot verifies what it has received.
 func (d *Directory) GetProcessedBytes() int64 { return d.processedBytes.Load() }
 
 // attributeToSender keeps the corruption of a received state from passing for that of local data.
@@ -108,51 +96,26 @@ func (d *Directory) runWhileOpen(operation func() error) error {
 
 func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 	d, path := s.directory, s.directory.joinPath(s.name)
-	header, err := readArchiveHeader(&cancellableReader{ctx, r})
-	if err != nil {
+	if err := readArchiveHeader(&cancellableReader{ctx, r}); err != nil {
 		return err
 	}
 	if err := d.runWhileOpen(func() error { return createDirectory(d.options.FS, path) }); err != nil {
 		return err
 	}
-	if err := extractArchive(ctx, header, r, d.options.FS, path); err != nil {
+	if err := extractArchive(ctx, r, d.options.FS, path); err != nil {
 		return err
 	}
-	if header == pebbleSnapshotHeader {
-		return s.convertFiles(ctx)
-	}
-	err = s.stageState(func() (*filestore.Store, error) { return filestore.Open(path, d.options.getStoreOptions()) })
+	err := d.runWhileOpen(func() (err error) {
+		s.state, err = filestore.Open(path, d.options.getStoreOptions())
+		if err == nil {
+			d.staged[s] = struct{}{} // The directory is now responsible for closing the state.
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return s.state.VerifyFiles(ctx, &d.processedBytes)
-}
-
-// convertFiles replaces the received Pebble database by a state.
-func (s *Snapshot) convertFiles(ctx context.Context) error {
-	receivedName := s.name
-	defer s.directory.scheduleRemoval(receivedName)
-	s.name = generateName(statePrefix)
-	converted, err := s.directory.convertState(ctx, receivedName, s.name)
-	if err != nil {
-		return err
-	}
-	err = s.stageState(func() (*filestore.Store, error) { return converted, nil })
-	if err != nil {
-		converted.Close()
-	}
-	return err
-}
-
-// stageState makes the directory responsible for closing the result of open.
-func (s *Snapshot) stageState(open func() (*filestore.Store, error)) error {
-	return s.directory.runWhileOpen(func() (err error) {
-		s.state, err = open()
-		if err == nil {
-			s.directory.staged[s] = struct{}{}
-		}
-		return err
-	})
 }
 
 // Reader reads the received state.

@@ -1,5 +1,5 @@
-// Package pebblestore reads and writes the Pebble databases in which earlier releases keep their state. A replica
-// needs it only to convert its data directory, and to exchange snapshots with those releases during an upgrade.
+// Package pebblestore reads the Pebble databases in which releases up to 1753e31 keep their state. A replica needs it
+// only to convert its data directory.
 package pebblestore
 
 import (

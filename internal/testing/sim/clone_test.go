@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
@@ -410,41 +408,9 @@ func TestFenceOfAnUncommittedIncarnationDoesNotExcludeALaterStart(t *testing.T) 
 	})
 }
 
-// expectLostEntry runs scenario, which starts the cell, as the expected failure of issueID.
-func expectLostEntry(t *testing.T, issueID string, scenario func(*simulation)) {
-	t.Helper()
-	result := runScenario(1, nil, scenario)
-	knownissue.ExpectFailure(t, issueID, result.Violation == nil)
-	require.Contains(t, fmt.Sprint(result.Violation), "committed entry lost")
-}
-
 func (s *simulation) listHostsFromPrimary() []*host {
 	primaryIndex := slices.Index(s.hosts, s.findPrimary())
 	return slices.Concat(s.hosts[primaryIndex:], s.hosts[:primaryIndex])
-}
-
-// Expected to fail: earlier releases store no incarnations.
-func TestCloneSupersedesTheOriginalBeforeStateFormat5(t *testing.T) {
-	expectLostEntry(t, "reports-1 (state format 4)", func(s *simulation) {
-		s.dropMessages(func(message *peerwire.PeerMessage) bool {
-			if message.Status != nil {
-				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
-			}
-			if message.HeartbeatReply != nil {
-				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
-			}
-			return false
-		}, nil)
-		s.startHealthyCell(newSettings(3))
-		hosts := s.listHostsFromPrimary()
-		resume := s.pause(&hosts[2].process.tasks)
-		clone := s.startClone(hosts[2], hosts[:2]...)
-		s.waitUntil("the clone is ready", clone.isReady)
-		s.requireOneServingSide(clone, hosts[:1], hosts[1], func() {
-			s.writeFile(hosts[0])
-			resume()
-		})
-	})
 }
 
 func (s *simulation) requireFenceIsReported(fenced *host) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestEmptyReplicaRelaysRequestsOfTheCellsFormat(t *testing.T) {
@@ -35,16 +34,16 @@ func TestNewCellStartsWithTheNewestFormat(t *testing.T) {
 
 func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
-		reportFormat4 := func(message *peerwire.PeerMessage) bool {
+		reportFormat5 := func(message *peerwire.PeerMessage) bool {
 			if message.Status != nil {
-				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
+				message.Status.SupportedStateFormat = wire.StateFormat5
 			}
 			if message.HeartbeatReply != nil {
-				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
+				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5
 			}
 			return false
 		}
-		s.dropMessages(reportFormat4, nil)
+		s.dropMessages(reportFormat5, nil)
 		s.startHealthyCell(newSettings(2))
 		hosts := s.listHostsFromPrimary()
 		primary, removed := hosts[0].getEngine(), hosts[1].getEngine()
@@ -53,9 +52,9 @@ func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 			s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
 			s.runFor(200 * time.Microsecond)
 		}
-		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format >= wire.StateFormat5 })
+		s.stopWhen("the remaining voter upgrades", func() bool { return primary.machine.Position().Format >= wire.StateFormat6 })
 		s.runFor(time.Second)
-		s.requireTrue(removed.machine.Position().Format < wire.StateFormat5, "the removed voter applies no upgrade")
+		s.requireTrue(removed.machine.Position().Format < wire.StateFormat6, "the removed voter applies no upgrade")
 	})
 }
 
@@ -63,15 +62,15 @@ func TestStatusNamesAMemberThatCannotReadTheCellsFormat(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if message.Status != nil {
-				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
+				message.Status.SupportedStateFormat = wire.StateFormat5
 			}
 			if message.HeartbeatReply != nil {
-				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
+				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5
 			}
 			return false
 		}, hosts[1])
 		s.runFor(3 * time.Second)
 		conditions := s.findPrimary().getEngine().core.Status().Conditions
-		knownissue.ExpectFailure(t, "chronicles-2", strings.Contains(fmt.Sprint(conditions), "format"))
+		s.requireTrue(strings.Contains(fmt.Sprint(conditions), "this release: "+hosts[1].name), "the status names it")
 	})
 }

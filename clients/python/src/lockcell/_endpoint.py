@@ -124,8 +124,6 @@ class Endpoint:
         It fails before any path or content is sent unencrypted to a replica that expects TLS.
         """
         status, body = self._send_query(connection, "/v1/discovery")
-        if status == HTTPStatus.NOT_FOUND:  # The status of an earlier release has the same fields.
-            status, body = self._send_query(connection, "/v1/status")
         if status == HTTPStatus.BAD_REQUEST and not self._options.get_ssl_context:
             raise UnauthenticatedError(f"{self.address} requires TLS; pass credentials or ssl_context")
         if status >= HTTPStatus.TOO_MANY_REQUESTS:

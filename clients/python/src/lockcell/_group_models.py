@@ -113,7 +113,6 @@ def encode_settings(settings: GroupSettings) -> Json:
 
 
 def parse_group_info(body: Json) -> GroupInfo:
-    """The fields with a default are absent from the responses of the previous release."""
     return GroupInfo(
         path=body["path"],
         shard_count=body["shard_count"],
@@ -123,14 +122,14 @@ def parse_group_info(body: Json) -> GroupInfo:
             start_delay=body["start_delay_ms"] / 1000,
             rebalance_delay=body["rebalance_delay_ms"] / 1000,
             release_timeout=body["release_timeout_ms"] / 1000,
-            prepare_timeout=body.get("prepare_timeout_ms", 0) / 1000,
+            prepare_timeout=body["prepare_timeout_ms"] / 1000,
         ),
         worker_count=body["worker_count"],
-        unserved_count=body.get("unserved_count") or body["unowned_count"],
+        unserved_count=body["unserved_count"],
         unowned_count=body["unowned_count"],
-        failing_shard_count=body.get("failing_shard_count", 0),
-        disabled_count=body.get("disabled_count", 0),
-        preparing_count=body.get("preparing_count", 0),
+        failing_shard_count=body["failing_shard_count"],
+        disabled_count=body["disabled_count"],
+        preparing_count=body["preparing_count"],
         moving_count=body["moving_count"],
         stuck_count=body["stuck_count"],
         failing_worker_count=body["failing_worker_count"],

@@ -142,14 +142,8 @@ class Membership:
 
     def _send_join(self) -> None:
         target, fields = build_target("group-workers", self._config.path), self._config.join_fields
-        try:
-            # A worker without `prepare` answers too, which shows that it is alive before a shard is revoked.
-            self._send("POST", target, {**fields, "host": self._config.host, "prepares": True})
-        except InvalidArgumentError as error:
-            # During an upgrade, a replica of the previous release refuses these two fields.
-            if "unknown" not in str(error):
-                raise
-            self._send("POST", target, fields)
+        # A worker without `prepare` answers too, which shows that it is alive before a shard is revoked.
+        self._send("POST", target, {**fields, "host": self._config.host, "prepares": True})
 
     def _build_worker_target(self) -> str:
         return build_target("group-workers", self._config.path, session_id=self._lease.session_id)

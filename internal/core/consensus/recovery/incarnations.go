@@ -7,7 +7,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // NoIncarnation equals no nonce.
@@ -26,9 +25,6 @@ type Incarnations struct {
 	// undelivered are the incarnations in the log that follow those of configuration, in log order.
 	undelivered     []*peerwire.Admission
 	addedAtSequence uint64
-	stateFormat     uint32
-	// areRecordedByPeer is set once a peer has said so to this start before it caught up.
-	areRecordedByPeer bool
 }
 
 // NewIncarnations returns the table of a log that has undelivered after the entry of configuration. The caller keeps
@@ -40,20 +36,6 @@ func NewIncarnations(configuration *raftconfig.Configuration, undelivered []*pee
 // GetRejoinPosition returns the entry that began incarnation, or the zero value if incarnation is nil.
 func GetRejoinPosition(incarnation *peerwire.Admission) logposition.Position {
 	return logposition.Get(incarnation.GetPosition())
-}
-
-// SetStateFormat reports the format of the applied state.
-func (t *Incarnations) SetStateFormat(format uint32) { t.stateFormat = format }
-
-// RecordPeerStatus processes a peer's answer to a start that has not caught up.
-func (t *Incarnations) RecordPeerStatus(status *peerwire.PeerStatus) {
-	t.areRecordedByPeer = t.areRecordedByPeer || status.RecordsIncarnations
-}
-
-// AreRecorded is false while a member may run a release that would not store incarnations.
-func (t *Incarnations) AreRecorded() bool {
-	return t.stateFormat >= wire.StateFormat5 || t.areRecordedByPeer ||
-		len(t.undelivered)+len(t.configuration.Incarnations) > 0
 }
 
 // FindLatest returns the latest incarnation of raftID in the log, committed or not, or nil.
@@ -75,7 +57,7 @@ func (t *Incarnations) FindLatestExcept(raftID, excludedNonce uint64) *peerwire.
 
 // IsNew reports whether the start of raftID with nonce and trust needs an entry that the log lacks.
 func (t *Incarnations) IsNew(raftID, nonce uint64, trust peerwire.DiskTrust) bool {
-	return t.AreRecorded() && trust != peerwire.DiskTrust_DISK_VERIFIED && t.FindLatest(raftID).GetNonce() != nonce
+	return trust != peerwire.DiskTrust_DISK_VERIFIED && t.FindLatest(raftID).GetNonce() != nonce
 }
 
 // IsSuccessor reports whether incarnation follows the latest one of its Raft ID in the log, and belongs neither to
