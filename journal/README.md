@@ -19,6 +19,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 ## Reads, writes and leases
 
+- [gateway-tree](gateway-tree.md): Gateways subscribe to the committed log through parents, and add no work to the primary.
+- [package-moves](package-moves.md): Applying the log no longer needs a Raft member, and each protocol has its own package.
 - [commit-path](commit-path.md): The waits that were removed from a write.
 - [gateway-results](gateway-results.md): A gateway takes a mutation's result from its own replica.
 - [master-lease](master-lease.md): The master lease uses lockcell's own heartbeat. **Partly superseded** by [stopped-clocks](stopped-clocks.md).

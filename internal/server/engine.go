@@ -20,7 +20,7 @@ import (
 // maintenanceInterval is the period of log truncation.
 const maintenanceInterval = 500 * time.Millisecond
 
-// engine is one start of the replica on an open data directory. It implements node.Workers. The log writer runs beside
+// engine is one start of the replica on an open data directory. It implements node.VoterWorkers. The log writer runs beside
 // the loop, and so does an applier that is slow, so that heartbeats do not wait for the disk.
 type engine struct {
 	server    *server
@@ -70,7 +70,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 	if err != nil {
 		return nil, err
 	}
-	opened, err := node.Open(directory, options, e, s.config.Environment.ReadClock)
+	opened, err := node.OpenVoter(directory, options, e, s.config.Environment.ReadClock)
 	if err != nil {
 		return nil, err
 	}
@@ -144,12 +144,12 @@ func (e *engine) SaveIdentity(identity []byte) { e.identityInbox.Put(identity) }
 func (e *engine) Stop(cause error) { e.stop(cause) }
 
 // ReadLog implements node.Workers. The core bounds the number of concurrent reads.
-func (e *engine) ReadLog(request consensus.LogRead) {
+func (e *engine) ReadLog(request consensus.LogRead, finish func([]*raftpb.Entry) node.Input) {
 	e.workers.Go(func() {
 		if entries, err := replica.ReadLog(e.directory.Log(), request); err != nil {
 			e.stop(err)
 		} else {
-			e.postToCore(func(core *replica.Core) { core.FinishLogRead(request, entries) })
+			e.server.inbox.Put(finish(entries))
 		}
 	})
 }

@@ -111,7 +111,7 @@ func (e *engine) maintainDirectory(request maintenance) error {
 		return err
 	}
 	connectionCount := uint32(e.server.service.Statistics().Connections)
-	e.postToCore(func(core *replica.Core) { core.SetConnectionCount(connectionCount) })
+	e.server.inbox.Put(node.Func(func(n *node.Node) { n.SetConnectionCount(connectionCount) }))
 	e.replica.Core.Log().RestoreRecord()
 	if err := e.manageSpace(request.limits); err != nil {
 		return err

@@ -27,6 +27,15 @@ const (
 	ConfirmReadWithOldReply Name = "confirm-read-with-old-reply"
 	ConfirmReadInLaterTerm  Name = "confirm-read-in-later-term"
 
+	AnswerChildWithOldIndex  Name = "answer-child-with-old-index"
+	AcceptForeignReadIndex   Name = "accept-foreign-read-index"
+	ReadFromLostHistory      Name = "read-from-lost-history"
+	ForwardOwnChecksum       Name = "forward-own-checksum"
+	PublishUnconfirmedState  Name = "publish-unconfirmed-state"
+	KeepRouteEpoch           Name = "keep-route-epoch"
+	KeepStatusOfSilentParent Name = "keep-status-of-silent-parent"
+	IgnoreChildBacklog       Name = "ignore-child-backlog"
+
 	ForgetEarlyCancellation Name = "forget-early-cancellation"
 	CancelLaterAcquire      Name = "cancel-later-acquire"
 	SkipEphemeralTransfer   Name = "skip-ephemeral-transfer"
@@ -69,6 +78,8 @@ func ListNames() []Name {
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,
 		SplitWatchRevision, SkipCompactedEvents, MatchRuleByPrefix, AcceptMissingSecret, ReleaseLocksBeforeFiles, AnswerCloseEarly,
 		TakeRevokedShard,
+		AnswerChildWithOldIndex, AcceptForeignReadIndex, ReadFromLostHistory,
+		ForwardOwnChecksum, PublishUnconfirmedState, KeepRouteEpoch, KeepStatusOfSilentParent, IgnoreChildBacklog,
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow, QueueRenewalsWithReleases, PaceAfterLateReply,
 		AdmitAllConnections, IgnoreConnectionBacklog,

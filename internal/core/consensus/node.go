@@ -31,6 +31,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
+	"github.com/rookline/lockcell/internal/core/lag"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -110,7 +111,7 @@ type Node struct {
 	progress      logProgress
 	early         earlyAppends
 	delivery      delivery
-	lag           lagMonitor
+	lag           lag.Monitor
 	configuration raftconfig.Configuration
 	directory     directory.Directory[peerState]
 	exchange      exchange

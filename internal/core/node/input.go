@@ -20,14 +20,22 @@ func (m Message) applyTo(n *Node) {
 		n.load.recordRequest(n.now)
 	}
 	switch {
+	case m.Body.IsForParent:
+		n.childRequests = append(n.childRequests, m)
 	case router.Accepts(m.Body):
-		if m.Body.CellId == n.cellID {
-			n.router.Step(m.Peer, m.Body)
-		}
-	case n.replica != nil:
-		n.Core().Step(m.Peer, m.Body)
-	default:
+		n.stepRouter(m)
+	case n.replica == nil:
 		n.followHeartbeat(m.Peer, m.Body)
+	case m.Body.Subscription != nil:
+		n.replica.publisher.Subscribe(m.Peer, m.Body.CellId, m.Body.Subscription)
+	default:
+		n.replica.member.Step(m.Peer, m.Body)
+	}
+}
+
+func (n *Node) stepRouter(message Message) {
+	if message.Body.CellId == n.cellID {
+		n.router.Step(message.Peer, message.Body)
 	}
 }
 
@@ -36,14 +44,20 @@ type PeerDown struct{ Peer string }
 
 func (d PeerDown) applyTo(n *Node) {
 	if n.replica != nil {
-		n.Core().ReportPeerDown(d.Peer)
+		n.replica.member.ReportPeerDown(d.Peer)
+		n.replica.publisher.RemoveChild(d.Peer)
 	}
 }
 
 // Reconnect reports that messages to or from Peer may have been lost.
 type Reconnect struct{ Peer string }
 
-func (r Reconnect) applyTo(n *Node) { n.router.ReportReconnect(r.Peer) }
+func (r Reconnect) applyTo(n *Node) {
+	n.router.ReportReconnect(r.Peer)
+	if core := n.Subscriber(); core != nil {
+		core.ReportReconnect(r.Peer)
+	}
+}
 
 // Request is a client's request. Call.Done runs during a round.
 type Request struct{ Call *router.Call }
@@ -58,16 +72,27 @@ type Func func(*Node)
 
 func (f Func) applyTo(n *Node) { f(n) }
 
-// CoreFunc is a Func for the core of Replica, or of any replica if that is nil. It is dropped unless that replica is
-// attached.
+// CoreFunc is a Func for the voter Replica, or for any voter if that is nil. It is dropped unless that is attached.
 type CoreFunc struct {
 	Replica *Replica
 	Run     func(*replica.Core)
 }
 
 func (f CoreFunc) applyTo(n *Node) {
-	if n.replica != nil && (f.Replica == nil || f.Replica == n.replica) {
+	if n.Core() != nil && (f.Replica == nil || f.Replica == n.replica) {
 		f.Run(n.Core())
+	}
+}
+
+// ReplicaFunc is a Func that is dropped unless Replica is attached.
+type ReplicaFunc struct {
+	Replica *Replica
+	Run     func()
+}
+
+func (f ReplicaFunc) applyTo(n *Node) {
+	if f.Replica == n.replica {
+		f.Run()
 	}
 }
 

@@ -1,9 +1,10 @@
-// Package node is the deterministic state machine of one replica process: the replica, the router and the
-// gateway. It starts no goroutine, performs no I/O and reads no clock. The server's loop and the
+// Package node is the deterministic state machine of one member's process: a voter or a subscriber, the router and
+// the gateway. It starts no goroutine, performs no I/O and reads no clock. The server's loop and the
 // simulator drive it in rounds.
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -54,6 +56,8 @@ type Node struct {
 	machine *state.Machine
 	// lastCellID is the latest cellID that was not 0.
 	lastCellID uint64
+	// minGeneration is the latest generation that this process has known.
+	minGeneration uint64
 	// detachedHeartbeatAt is when a heartbeat last arrived while replica was nil.
 	detachedHeartbeatAt time.Duration
 
@@ -78,6 +82,10 @@ type Node struct {
 	hasPolled bool
 	polledAt  time.Duration
 	deferred  []deferredMessage
+	// childRequests wait for the next poll, as the clients do.
+	childRequests []Message
+	// backlogUntil is when the latest report of a backlog of connections ends.
+	backlogUntil time.Duration
 	// contactedPeers get a frame in this round.
 	contactedPeers []string
 }
@@ -90,12 +98,20 @@ func New(name string, gatewayNonce uint64, effects Effects, limits gateway.Limit
 	return n
 }
 
-// Core returns nil while no replica is attached.
+// Core returns nil unless a voter is attached.
 func (n *Node) Core() *replica.Core {
 	if n.replica == nil {
 		return nil
 	}
 	return n.replica.Core
+}
+
+// Subscriber returns nil unless a subscriber is attached.
+func (n *Node) Subscriber() *subscriber.Core {
+	if n.replica == nil {
+		return nil
+	}
+	return n.replica.Subscriber
 }
 
 // Now returns the time of the current round.
@@ -112,12 +128,16 @@ func (n *Node) Advance(now time.Duration) {
 	}
 	n.gateway.Advance(now)
 	n.router.Advance(now)
-	if core := n.Core(); core != nil {
-		core.Advance(now)
-		core.Proposer().SetLoaded(n.isPaced)
-		core.SetDamage(n.machine.Damage())
-	} else {
+	if n.replica == nil {
 		n.expireDetachedPrimary()
+		return
+	}
+	n.replica.member.Advance(now)
+	n.replica.log.Advance(now)
+	n.replica.publisher.Advance(now)
+	n.replica.member.SetDamage(n.machine.Damage())
+	if core := n.Core(); core != nil {
+		core.Proposer().SetLoaded(n.isPaced)
 	}
 }
 
@@ -129,6 +149,8 @@ func (n *Node) Submit(call *router.Call) { n.internal = append(n.internal, Reque
 
 // Flush ends a round: it runs due timers and emits all pending effects.
 func (n *Node) Flush() {
+	n.stepChildRequests()
+	n.reportLoad()
 	n.flushRouterAndCore()
 	n.updateStatus()
 	n.gateway.Flush()
@@ -136,6 +158,7 @@ func (n *Node) Flush() {
 		n.flushRouterAndCore()
 	}
 	if n.replica != nil {
+		n.serveChildren()
 		n.replica.dispatchBatches()
 	}
 	n.updatePacing()
@@ -167,11 +190,14 @@ func (n *Node) flushCore() {
 	if current == nil {
 		return
 	}
-	if n.isRetiring {
+	if n.isRetiring && current.Core != nil {
 		current.Core.Retire()
 	}
-	current.Core.Flush()
-	if cause := current.Core.StopReason(); cause != nil {
+	current.member.Flush()
+	if cause := current.member.StopReason(); cause != nil {
+		if replacement, ok := errors.AsType[*subscriber.ReplacementError](cause); ok {
+			n.minGeneration = replacement.Successor.Generation
+		}
 		n.Step(Detach{current})
 		current.workers.Stop(cause)
 	}
@@ -183,8 +209,11 @@ func (n *Node) NextWakeup() time.Duration {
 	if n.isPaced {
 		wakeup = min(wakeup, n.getPollDeadline())
 	}
-	if core := n.Core(); core != nil {
-		return min(wakeup, core.NextWakeup())
+	if len(n.childRequests) > 0 && !n.isPaced {
+		return n.now
+	}
+	if n.replica != nil {
+		return min(wakeup, n.replica.member.NextWakeup(), n.replica.publisher.NextWakeup())
 	}
 	return wakeup
 }
@@ -193,7 +222,7 @@ func (n *Node) NextWakeup() time.Duration {
 func (n *Node) Retire() { n.isRetiring = true }
 
 // IsRetired reports whether a planned stop has no role transfer left to wait for.
-func (n *Node) IsRetired() bool { return n.isRetiring && (n.replica == nil || !n.Core().CanTransfer()) }
+func (n *Node) IsRetired() bool { return n.isRetiring && (n.Core() == nil || !n.Core().CanTransfer()) }
 
 func (n *Node) send(peer string, message *peerwire.PeerMessage) {
 	if peer == n.name {
@@ -212,6 +241,13 @@ func (n routerEffects) Send(peer string, message *peerwire.PeerMessage) {
 }
 
 func (n routerEffects) CountQueuedBytes(peer string) int { return n.effects.CountQueuedBytes(peer) }
+
+func (n routerEffects) FindChecksum(index uint64) (checksum uint64, found bool) {
+	if n.replica == nil {
+		return 0, false
+	}
+	return n.replica.member.FindChecksum(index)
+}
 
 // Administer drops request if the replica stops first. The originating router then resends it.
 func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {

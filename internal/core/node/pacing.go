@@ -50,7 +50,14 @@ func (n *Node) updatePacing() {
 	oldest := n.load.requestTimes[n.load.nextIndex]
 	hasRequests := oldest != 0 && n.now-oldest <= loadWindow
 	n.isPaced = n.PollInterval > 0 && hasRequests && n.view.Primary != "" &&
-		n.replica != nil && n.Core().MaxConnectionCount() >= minPacedConnectionCount
+		n.replica != nil && n.getBusiestConnectionCount() >= minPacedConnectionCount
+}
+
+func (n *Node) getBusiestConnectionCount() uint32 {
+	if core := n.Core(); core != nil {
+		return core.MaxConnectionCount()
+	}
+	return n.replica.load.ConnectionCount
 }
 
 // BeginPoll reports whether the driver takes the input of its clients before the next round. A poll may be a quarter
@@ -66,7 +73,7 @@ func (n *Node) BeginPoll(now time.Duration) bool {
 func (n *Node) getPollDeadline() time.Duration { return n.polledAt + n.PollInterval*5/4 }
 
 func (n *Node) sendToPeer(peer string, message *peerwire.PeerMessage) {
-	if n.isPaced && n.replica != nil && n.Core().IsDeferrable(message) {
+	if n.isPaced && n.Core() != nil && n.Core().IsDeferrable(message) {
 		n.deferred = append(n.deferred, deferredMessage{peer, message})
 		return
 	}

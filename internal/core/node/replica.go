@@ -6,56 +6,79 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/apply"
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/logcache"
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
+	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-// Workers does the blocking work of one Replica. Its methods are called during a round, and must only start that work.
+// Workers does the blocking work of one Replica, in either role. Its methods are called during a round, and must only
+// start that work.
 type Workers interface {
-	// Persist takes the log writes of one round. The log writer passes them to replica.Persist in order, and reports
-	// Persisted.
-	Persist(messages []*raftpb.Message)
 	// Apply takes the committed entries of one round. The applier passes them to apply.Batches in order, and reports
 	// Applied.
 	Apply(batches []*logwire.CommittedBatch)
-	// ReadLog, SendSnapshot, RequestScrub and SaveIdentity have the contracts of replica.Effects.
-	ReadLog(request consensus.LogRead)
-	SendSnapshot(peer string, header *peerwire.PeerMessage)
-	RequestScrub(number uint64)
-	SaveIdentity(identity []byte)
+	// ReadLog passes request to replica.ReadLog, and reports the result of finish.
+	ReadLog(request logcache.Request, finish func([]*raftpb.Entry) Input)
 	// Stop reports that the node has detached the replica, whose core stopped with cause.
 	Stop(cause error)
 }
 
-// Replica is one start of the replica on an open data directory.
+// member is what replica.Core and subscriber.Core have in common.
+type member interface {
+	Advance(now time.Duration)
+	Step(peer string, message *peerwire.PeerMessage)
+	ReportPeerDown(peer string)
+	SetDamage(cause error)
+	FinishApply(batches []*logwire.CommittedBatch, output *state.Output)
+	ResetState(position state.Position)
+	Flush()
+	NextWakeup() time.Duration
+	StopReason() error
+	Genesis() *peerwire.Genesis
+	FindChecksum(index uint64) (checksum uint64, found bool)
+}
+
+// Replica is one start of a voter or a subscriber on an open data directory.
 type Replica struct {
-	// Core belongs to the node between Attach and Detach, except for its Log.
-	Core    *replica.Core
-	workers Workers
+	// One of Core and Subscriber is nil. The other belongs to the node between Attach and Detach, except for Core.Log.
+	Core       *replica.Core
+	Subscriber *subscriber.Core
+	member     member
+	workers    Workers
 	// node is nil until Attach, which passes on initialPeers.
 	node         *Node
 	initialPeers map[string]string
 
-	logWrites    []*raftpb.Message
+	log       *logstream.Log
+	publisher *logstream.Publisher
+	// load includes ownConnectionCount and the load of the children.
+	load               logstream.Load
+	ownConnectionCount uint32
+
 	applyBatches []*logwire.CommittedBatch
+	// dispatchWrites starts the log writes of a round.
+	dispatchWrites func()
 }
 
-// Open starts a replica on disk, and returns the input that attaches it to a Node. It blocks, so it runs outside the
-// rounds.
-func Open(
-	disk replica.MarkedDisk,
-	options replica.Options,
-	workers Workers,
-	getTime func() time.Duration,
-) (Attach, error) {
-	r := &Replica{workers: workers}
-	core, machine, err := replica.Open(disk, options, coreEffects{workers, r}, getTime)
-	r.Core = core
-	return Attach{r, machine}, err
+// finishOpen returns the input that attaches r to a Node.
+func (r *Replica) finishOpen(core member, log *logstream.Log, machine *state.Machine, settings timing.Settings) Attach {
+	r.member, r.log = core, log
+	send := memberEffects{r}.Send
+	r.publisher = logstream.NewPublisher(log, core.Genesis(), logstream.GetHeartbeatInterval(settings), send)
+	return Attach{r, machine}
+}
+
+// startLogRead calls finish during a later round, unless r has been detached.
+func (r *Replica) startLogRead(request logcache.Request, finish func(logcache.Request, []*raftpb.Entry)) {
+	r.workers.ReadLog(request, func(entries []*raftpb.Entry) Input {
+		return ReplicaFunc{r, func() { finish(request, entries) }}
+	})
 }
 
 // dispatchBatches starts with the applier, because the installation of a snapshot waits for all earlier entries.
@@ -63,10 +86,8 @@ func (r *Replica) dispatchBatches() {
 	if len(r.applyBatches) > 0 {
 		r.workers.Apply(r.applyBatches)
 	}
-	if len(r.logWrites) > 0 {
-		r.workers.Persist(r.logWrites)
-	}
-	r.applyBatches, r.logWrites = nil, nil
+	r.applyBatches = nil
+	r.dispatchWrites()
 }
 
 // Attach makes Replica, with its state in Machine, the node's replica.
@@ -77,7 +98,10 @@ type Attach struct {
 
 func (a Attach) applyTo(n *Node) {
 	n.replica, a.Replica.node = a.Replica, n
-	n.setGenesis(a.Replica.Core.Genesis())
+	n.setGenesis(a.Replica.member.Genesis())
+	if core := n.Subscriber(); core != nil {
+		core.SetMinGeneration(n.minGeneration)
+	}
 	n.effects.SetPeers(a.Replica.initialPeers)
 	n.replaceMachine(a.Machine)
 	n.Advance(n.now)
@@ -90,7 +114,7 @@ func (n *Node) setGenesis(genesis *peerwire.Genesis) {
 		if n.lastCellID != 0 && n.lastCellID != n.cellID {
 			n.router.ExpireCalls() // Their clients sent them to the previous cell.
 		}
-		n.lastCellID = n.cellID
+		n.lastCellID, n.minGeneration = n.cellID, max(n.minGeneration, genesis.Generation)
 	}
 }
 
@@ -100,19 +124,7 @@ type Detach struct{ Replica *Replica }
 func (d Detach) applyTo(n *Node) {
 	if n.replica == d.Replica {
 		n.replica = nil
-		n.setView(router.View{Lagging: true, Stale: true})
-	}
-}
-
-// Persisted completes one or more calls of Workers.Persist.
-type Persisted struct {
-	Replica  *Replica
-	Messages []*raftpb.Message
-}
-
-func (p Persisted) applyTo(n *Node) {
-	if n.replica == p.Replica {
-		n.Core().FinishPersist(p.Messages)
+		n.setView(router.View{Lagging: true, Stale: true, IsSubscriber: d.Replica.Subscriber != nil})
 	}
 }
 
@@ -125,7 +137,7 @@ type Applied struct {
 
 func (a Applied) applyTo(n *Node) {
 	if n.replica == a.Replica {
-		n.Core().FinishApply(a.Batches, a.Output)
+		n.replica.member.FinishApply(a.Batches, a.Output)
 	}
 }
 
@@ -138,25 +150,26 @@ type Installed struct {
 func (i Installed) applyTo(n *Node) {
 	if n.replica == i.Replica {
 		n.replaceMachine(i.Machine)
-		n.Core().ResetState(i.Machine.Position())
+		position := i.Machine.Position()
+		n.replica.member.ResetState(position)
+		if n.Core() != nil {
+			restartVoterLog(n.replica.log, position)
+		}
 	}
 }
 
-// coreEffects implements replica.Effects.
-type coreEffects struct {
-	Workers
-	*Replica
-}
+// memberEffects implements the effects that voters and subscribers share.
+type memberEffects struct{ *Replica }
 
-func (e coreEffects) Send(peer string, message *peerwire.PeerMessage) { e.node.send(peer, message) }
-func (e coreEffects) SetView(view router.View)                        { e.node.setView(view) }
-func (e coreEffects) Publish(publication apply.Publication)           { e.node.publish(publication) }
-func (e coreEffects) Persist(message *raftpb.Message)                 { e.logWrites = append(e.logWrites, message) }
-func (e coreEffects) Apply(batch *logwire.CommittedBatch) {
+func (e memberEffects) Send(peer string, message *peerwire.PeerMessage) { e.node.send(peer, message) }
+func (e memberEffects) SetView(view router.View)                        { e.node.setView(view) }
+func (e memberEffects) Publish(publication apply.Publication)           { e.node.publish(publication) }
+
+func (e memberEffects) Apply(batch *logwire.CommittedBatch) {
 	e.applyBatches = append(e.applyBatches, batch)
 }
 
-func (e coreEffects) SetPeers(addressByName map[string]string) {
+func (e memberEffects) SetPeers(addressByName map[string]string) {
 	if e.node == nil {
 		e.initialPeers = addressByName
 	} else {

@@ -27,6 +27,8 @@ type Proposer struct {
 
 	diskPressure diskPressure
 	outageDetector
+	// hasChildBacklog is for the next heartbeat reply.
+	hasChildBacklog bool
 	// The next three fields are from the latest heartbeat.
 	primaryStateFormat uint32
 	primaryCreditBytes int
@@ -106,6 +108,9 @@ func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerw
 	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
 	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
+	if reply.HasConnectionBacklog {
+		p.ReportConnectionBacklog()
+	}
 }
 
 // CompleteMessage adds this package's fields to an outgoing heartbeat, heartbeat reply or status.
@@ -116,7 +121,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
-		reply.SupportedStateFormat = state.FormatVersion
+		reply.SupportedStateFormat, reply.HasConnectionBacklog = state.FormatVersion, p.hasChildBacklog
 	case message.Status != nil:
 		p.completeStatus(message.Status)
 	}

@@ -9,7 +9,8 @@ import (
 
 // With little spare CPU, the handshakes of all clients can take longer than a lease, and for the clients that still
 // wait the outage has not ended. The lease clock therefore runs slowly while the primary has a backlog of connections.
-// A waiting client dials every endpoint in turn, so the primary needs no report from the other members.
+// A waiting client dials every voter in turn, so the primary needs no report of a backup's own backlog. The clients of
+// subscribers do not dial the voters, so those backlogs travel up the tree.
 const (
 	// MinBacklogDelay is the time in a listener's queue from which a connection counts as a backlog.
 	MinBacklogDelay = time.Second
@@ -26,5 +27,13 @@ func (p *Proposer) ReportConnectionBacklog() {
 	}
 	if l := &p.term.clock; p.now < l.resumedAt+wire.GracePeriod {
 		l.slowUntil = p.now + MinBacklogDelay
+	}
+}
+
+// SetChildBacklog reports in each round whether a subscriber below this voter has a backlog of connections.
+func (p *Proposer) SetChildBacklog(hasBacklog bool) {
+	p.hasChildBacklog = hasBacklog && !defect.IsEnabled(defect.IgnoreChildBacklog)
+	if p.hasChildBacklog {
+		p.ReportConnectionBacklog()
 	}
 }

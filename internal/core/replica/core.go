@@ -42,7 +42,7 @@ type Options struct {
 	Confirmations Confirmations
 }
 
-// Core is one start of a replica. It is driven like the consensus.Node that it embeds.
+// Core is one start of a voter. It is driven like the consensus.Node that it embeds.
 type Core struct {
 	*consensus.Node
 	options Options
@@ -93,6 +93,11 @@ type primaryState struct {
 
 // Proposer returns the part that takes the reports on load and on disk space.
 func (c *Core) Proposer() *primary.Proposer { return c.proposer }
+
+// FindChecksum returns the state checksum after one of the latest applied entries.
+func (c *Core) FindChecksum(index uint64) (checksum uint64, found bool) {
+	return c.applied.FindChecksum(index)
+}
 
 // Advance sets the time.
 func (c *Core) Advance(now time.Duration) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -45,7 +46,7 @@ func Open(
 	getTime func() time.Duration,
 ) (*Core, *state.Machine, error) {
 	log, isNew := newRecordedLog(disk.Log(), options.Continuity), disk.Identity() == nil
-	identity, err := loadIdentity(disk, options)
+	identity, err := LoadIdentity(disk, options.Name, options.Random)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -120,18 +121,19 @@ func saveIdentity(disk Disk, identity *peerwire.Identity) error {
 	return nil
 }
 
-func loadIdentity(disk Disk, options Options) (*peerwire.Identity, error) {
+// LoadIdentity returns the identity of the member called name, and stores a new one in an empty data directory.
+func LoadIdentity(disk Disk, name string, random *rand.Rand) (*peerwire.Identity, error) {
 	stored := disk.Identity()
 	if stored == nil {
-		identity := &peerwire.Identity{Name: options.Name, RaftId: consensus.NewRandomID(options.Random)}
+		identity := &peerwire.Identity{Name: name, RaftId: consensus.NewRandomID(random)}
 		return identity, saveIdentity(disk, identity)
 	}
 	identity, err := decodeIdentity(stored)
 	if err != nil {
 		return nil, err
 	}
-	if identity.Name != options.Name {
-		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, options.Name)
+	if identity.Name != name {
+		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, name)
 	}
 	return identity, nil
 }

@@ -38,6 +38,9 @@ const (
 	laneSmall
 	laneLarge
 	laneCount
+
+	// priorityLaneCount is the number of lanes that a lagging subscriber still relays.
+	priorityLaneCount = laneCloses + 1
 )
 
 // getWindowBytes bounds the unanswered requests of a lane. Only the mutations without priority depend on the credit.
@@ -151,7 +154,11 @@ func (r *Router) sendQueued() {
 			if call.finished {
 				continue
 			}
-			if command := r.markSent(call); r.view.Lagging || call.Request.Class() != wire.ClassMutation {
+			command, isRelayed := r.markSent(
+				call,
+			), r.view.Lagging &&
+				(!r.view.IsSubscriber || index < priorityLaneCount)
+			if isRelayed || call.Request.Class() != wire.ClassMutation {
 				call.wasRelayed = true
 				relayed = append(relayed, command)
 			} else {
@@ -179,14 +186,17 @@ func (r *Router) sendCommands(direct, relayed []*logwire.Command) {
 			direct,
 			func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() },
 		)
-		r.effects.Send(r.view.Primary, &peerwire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
+		r.sendUpstream(&peerwire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
 	}
 	if len(relayed) > 0 {
-		r.effects.Send(
-			r.view.Primary,
-			&peerwire.PeerMessage{RelayRequest: &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}},
-		)
+		batch := &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}
+		r.sendUpstream(&peerwire.PeerMessage{RelayRequest: batch})
 	}
+}
+
+func (r *Router) sendUpstream(message *peerwire.PeerMessage) {
+	message.IsForParent = r.view.Parent != ""
+	r.effects.Send(r.view.getUpstream(), message)
 }
 
 func (r *Router) markSent(call *Call) *logwire.Command {
@@ -212,7 +222,9 @@ func (r *Router) makeRepeatable(call *Call) {
 	request := call.Request
 	switch {
 	case request.GetAdminister() != nil:
-		request.GetAdminister().Term = r.view.Term
+		if call.relayingPeer == "" {
+			request.GetAdminister().Term = r.view.Term
+		}
 	case request.Class() != wire.ClassMutation, request.Id != nil, request.GetRenewSessions() != nil,
 		len(request.GetCreateSession().GetNonce()) > 0, defect.IsEnabled(defect.SkipGatewayRequestID):
 	default:

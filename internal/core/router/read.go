@@ -43,14 +43,13 @@ type reader struct {
 func (r *Router) requestReadIndex() {
 	reads := &r.reader
 	r.checkConfirmationTimeout()
-	if r.view.Lagging || reads.timedOut != nil {
-		for _, call := range reads.fresh {
-			r.enqueue(call)
-		}
-		reads.fresh = nil
-	}
-	if r.view.Lagging {
-		return
+	if !r.view.IsSubscriber && (r.view.Lagging || reads.timedOut != nil) {
+		reads.fresh = slices.DeleteFunc(reads.fresh, func(call *Call) bool {
+			if call.childRequest == nil {
+				r.enqueue(call)
+			}
+			return call.childRequest == nil
+		})
 	}
 	retryTime, needsRetry := reads.getRetryTime()
 	isOverdue := needsRetry && r.now >= retryTime
@@ -76,7 +75,7 @@ func (r *Router) requestReadIndex() {
 	}
 	request := &peerwire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}
 	sendRequest := func(peer string) { r.effects.Send(peer, &peerwire.PeerMessage{ReadIndexRequest: request}) }
-	sendRequest(r.view.Primary)
+	r.sendUpstream(&peerwire.PeerMessage{ReadIndexRequest: request})
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
 }
 
@@ -141,6 +140,7 @@ func (r *Router) receiveReadIndex(peer string, reply *peerwire.ReadIndex) {
 			}
 		}
 	}
+	r.forwardReadIndexes()
 	r.SetApplied(reads.appliedIndex)
 }
 
@@ -149,11 +149,26 @@ func (r *Router) SetApplied(appliedIndex uint64) {
 	r.reader.appliedIndex = appliedIndex
 	r.reader.groups = slices.DeleteFunc(r.reader.groups, func(group readGroup) bool {
 		isReady := group.isConfirmed && (group.answer.Index <= appliedIndex || defect.IsEnabled(defect.ReadBeforeApply))
-		if isReady {
-			r.executeReads(group.calls, appliedIndex)
+		if isReady && r.containsReadIndex(group.answer) {
+			r.executeReads(r.answerChildren(group), appliedIndex)
+		} else if isReady {
+			r.reader.fresh = append(group.calls, r.reader.fresh...)
 		}
 		return isReady
 	})
+}
+
+// containsReadIndex reports whether the local state, which has reached answer.Index, descends from that entry. A voter
+// has checked its log against the primary's. A subscriber can hold entries that the cell has lost in a cold start.
+func (r *Router) containsReadIndex(answer *peerwire.ReadIndex) bool {
+	switch {
+	case !r.view.IsSubscriber, defect.IsEnabled(defect.ReadFromLostHistory):
+		return true
+	case answer.Checksum == nil: // The primary has answered before it applied the entry.
+		return r.view.AppliedTerm == answer.Term
+	}
+	checksum, found := r.effects.FindChecksum(answer.Index)
+	return found && checksum == *answer.Checksum
 }
 
 func (r *Router) restartReads() {

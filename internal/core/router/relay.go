@@ -11,15 +11,12 @@ import (
 // receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
 // that gateway bound their number.
 func (r *Router) receiveRelayRequest(peer string, batch *logwire.CommandBatch) {
-	if r.target.Primary != r.name {
-		return
-	}
 	for _, command := range batch.Commands {
 		done := func(response *wire.Response) {
 			reply := &peerwire.RelayReply{GatewayNonce: batch.GatewayNonce, Token: command.Token, Response: response}
 			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply})
 		}
-		if request := command.Request.GetAdminister(); request != nil {
+		if request := command.Request.GetAdminister(); request != nil && r.target.Primary == r.name {
 			r.effects.Administer(request, done)
 		} else {
 			r.Submit(&Call{Request: command.Request, Caller: command.Caller, Done: done, relayingPeer: peer})
@@ -46,7 +43,7 @@ func (r *Router) receiveRelayReply(peer string, reply *peerwire.RelayReply) {
 	}
 	// A deposed primary answers UNAVAILABLE, and the call then waits for the next one. A read can also get that
 	// from a primary that stays, so its client must repeat it.
-	if reply.Response.GetError().GetCode() != wire.Code_UNAVAILABLE || (isRead(call) && peer == r.view.Primary) {
+	if reply.Response.GetError().GetCode() != wire.Code_UNAVAILABLE || (isRead(call) && peer == r.view.getUpstream()) {
 		r.Complete(reply.Token, reply.Response)
 	}
 }

@@ -5,11 +5,15 @@
 // A mutation's result comes from the gateway's own replica when that applies the entry, so it
 // arrives even if the primary crashes after the commit. A read is served from the local state once that
 // has reached a read index from the primary. A gateway whose replica lags relays whole requests instead.
+//
+// The router of a subscriber sends to its parent in place of the primary, and that of a parent serves its children.
 package router
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -40,6 +44,8 @@ type Call struct {
 	deadline time.Duration
 	// relayingPeer, unless it is empty, is the gateway that relayed the call.
 	relayingPeer string
+	// childRequest, if not nil, makes the call a child's request for a read index. It has no Request.
+	childRequest *peerwire.ReadIndex
 	forwarding
 }
 
@@ -61,6 +67,22 @@ type View struct {
 	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.
 	Membership *peerwire.Membership
+
+	// IsSubscriber says that the member is outside the Raft configuration. It then relays only priority requests.
+	IsSubscriber bool
+	// Parent, unless it is empty, takes the requests in place of Primary. RouteEpoch is that parent's.
+	Parent     string
+	RouteEpoch uint64
+	// AppliedTerm is that of a subscriber's last applied entry.
+	AppliedTerm uint64
+}
+
+// getUpstream returns the member that takes this router's requests.
+func (v *View) getUpstream() string { return cmp.Or(v.Parent, v.Primary) }
+
+func (v *View) hasRouteOf(other *View) bool {
+	return v.Primary == other.Primary && v.Term == other.Term && v.Parent == other.Parent &&
+		v.RouteEpoch == other.RouteEpoch
 }
 
 // Effects receives the I/O that a Router requests. No method may block or call back into the Router.
@@ -72,6 +94,8 @@ type Effects interface {
 	CountQueuedBytes(peer string) int
 	// ExecuteReads answers calls from local state that has applied minIndex, or with UNAVAILABLE.
 	ExecuteReads(calls []*Call, minIndex uint64)
+	// FindChecksum returns the local state's checksum after one of its latest entries.
+	FindChecksum(index uint64) (checksum uint64, found bool)
 	// Administer executes request on the local replica. done gets UNAVAILABLE if that is not the primary.
 	Administer(request *wire.Administer, done func(*wire.Response))
 }
@@ -85,7 +109,9 @@ type Router struct {
 	now  time.Duration
 	view View
 	// target is the last view with a primary, to which the pending requests were sent.
-	target       View
+	target View
+	// routeEpoch changes whenever the children's commands may have been lost. It starts at a random value.
+	routeEpoch   uint64
 	forwarder    forwarder
 	reader       reader
 	relayedReads []*relayedReads
@@ -93,7 +119,10 @@ type Router struct {
 
 // New returns the router of the replica called name. nonce is random, and not 0.
 func New(name string, nonce uint64, effects Effects) *Router {
-	return &Router{name: name, nonce: nonce, effects: effects, forwarder: forwarder{callByToken: map[uint64]*Call{}}}
+	return &Router{
+		name: name, nonce: nonce, effects: effects, routeEpoch: nonce,
+		forwarder: forwarder{callByToken: map[uint64]*Call{}},
+	}
 }
 
 // Advance sets the time.
@@ -103,9 +132,12 @@ func (r *Router) Advance(now time.Duration) { r.now = now }
 func (r *Router) Submit(call *Call) {
 	call.deadline = r.now + CallTimeout
 	call.Timeline.recordSubmit(r.now, r.view.Primary != "")
-	if isRead(call) {
+	switch {
+	case r.view.IsSubscriber && r.view.Stale && (isRead(call) || !call.Request.HasPriority()):
+		call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE, "gateway %q is catching up; use another member", r.name))
+	case isRead(call):
 		r.reader.fresh = append(r.reader.fresh, call)
-	} else {
+	default:
 		r.enqueue(call)
 	}
 }
@@ -124,7 +156,13 @@ func (r *Router) SetView(view View) {
 	if r.target.Primary == r.name && view.Primary != r.name {
 		r.abandonRelayedCalls()
 	}
-	if view.Primary != r.target.Primary || view.Term != r.target.Term || view.Lagging != r.target.Lagging {
+	switch {
+	case !view.hasRouteOf(&r.target):
+		r.restartRoute()
+	case view.Lagging == r.target.Lagging:
+	case view.IsSubscriber:
+		r.requeueLanes(priorityLaneCount)
+	default:
 		r.resendAll()
 	}
 	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
@@ -136,8 +174,8 @@ func (r *Router) SetView(view View) {
 
 // ReportReconnect reports that messages to peer may have been lost.
 func (r *Router) ReportReconnect(peer string) {
-	if peer == r.target.Primary {
-		r.resendAll()
+	if peer == r.target.getUpstream() {
+		r.restartRoute()
 	}
 }
 
@@ -156,26 +194,43 @@ func (r *Router) ExpireCalls() {
 	r.now -= CallTimeout
 }
 
+// restartRoute resends the requests that may have been lost, and makes the children do the same.
+func (r *Router) restartRoute() {
+	if !defect.IsEnabled(defect.KeepRouteEpoch) {
+		r.routeEpoch++
+	}
+	r.resendAll()
+}
+
 func (r *Router) resendAll() {
-	for index := range r.forwarder.lanes {
+	r.requeueLanes(laneCount)
+	r.restartReads()
+}
+
+// requeueLanes resends the unanswered calls of the first count lanes.
+func (r *Router) requeueLanes(count int) {
+	for index := range count {
 		r.forwarder.lanes[index].requeueSent()
 	}
-	r.restartReads()
 }
 
 // Accepts reports whether message is for the Router rather than for the replica's core.
 func Accepts(message *peerwire.PeerMessage) bool {
-	return message.ReadIndexReply != nil || message.RelayRequest != nil || message.RelayReply != nil
+	return message.IsForParent || message.ReadIndexReply != nil || message.RelayRequest != nil ||
+		message.RelayReply != nil
 }
 
 // Step processes a message from a replica of this cell.
 func (r *Router) Step(peer string, message *peerwire.PeerMessage) {
 	switch {
-	case message.ReadIndexReply.GetGatewayNonce() == r.nonce:
+	case message.IsForParent:
+		r.stepChild(peer, message)
+	case message.ReadIndexReply.GetGatewayNonce() == r.nonce,
+		message.ReadIndexReply != nil && r.view.IsSubscriber && defect.IsEnabled(defect.AcceptForeignReadIndex):
 		r.receiveReadIndex(peer, message.ReadIndexReply)
 	case message.RelayReply.GetGatewayNonce() == r.nonce:
 		r.receiveRelayReply(peer, message.RelayReply)
-	case message.RelayRequest != nil:
+	case message.RelayRequest != nil && r.target.Primary == r.name:
 		r.receiveRelayRequest(peer, message.RelayRequest)
 	}
 }

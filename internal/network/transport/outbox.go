@@ -15,7 +15,7 @@ func ChooseLane(message *peerwire.PeerMessage) Lane {
 	switch isAppend := message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgApp; {
 	case isAppend && message.Raft.Commit > message.Raft.Index:
 		return LaneCatchUp
-	case isAppend:
+	case isAppend, message.LogPage != nil:
 		return LaneLog
 	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil || message.Traffic != nil:
 		return LaneGateway

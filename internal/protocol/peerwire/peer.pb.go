@@ -163,8 +163,14 @@ type PeerMessage struct {
 	ReadIndexReply   *ReadIndex       `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
 	ChecksumReport   *ChecksumReport  `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
 	Traffic          *TrafficExchange `protobuf:"bytes,60,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a subscriber to a parent.
+	Subscription *Subscription `protobuf:"bytes,90,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	IsForParent  bool          `protobuf:"varint,91,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"` // beside command_batch, relay_request or read_index_request
+	// From a parent to a subscriber.
+	ParentStatus  *ParentStatus `protobuf:"bytes,92,opt,name=parent_status,json=parentStatus,proto3" json:"parent_status,omitempty"`
+	LogPage       *LogPage      `protobuf:"bytes,93,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -323,6 +329,582 @@ func (x *PeerMessage) GetTraffic() *TrafficExchange {
 	return nil
 }
 
+func (x *PeerMessage) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetIsForParent() bool {
+	if x != nil {
+		return x.IsForParent
+	}
+	return false
+}
+
+func (x *PeerMessage) GetParentStatus() *ParentStatus {
+	if x != nil {
+		return x.ParentStatus
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetLogPage() *LogPage {
+	if x != nil {
+		return x.LogPage
+	}
+	return nil
+}
+
+// Subscription asks a parent for its status, and optionally for its log. A subscriber repeats it, and a parent
+// forgets a subscriber that has stopped doing so.
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of the subscriber.
+	Nonce    uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Unless it is 0, the subscriber asks for the entries after received_index. A new value restarts the stream there.
+	StreamId      uint64 `protobuf:"varint,3,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	ReceivedIndex uint64 `protobuf:"varint,4,opt,name=received_index,json=receivedIndex,proto3" json:"received_index,omitempty"`
+	// Acknowledges the entries up to it, which frees the parent's window.
+	StoredIndex uint64 `protobuf:"varint,5,opt,name=stored_index,json=storedIndex,proto3" json:"stored_index,omitempty"`
+	// That of the subscriber's latest StreamConfiguration.
+	ConfigurationChecksum uint64 `protobuf:"fixed64,6,opt,name=configuration_checksum,json=configurationChecksum,proto3" json:"configuration_checksum,omitempty"`
+	// The client connections of the subscriber and of its own children.
+	ConnectionCount uint32 `protobuf:"varint,7,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// Clients of the subscriber or of its children wait until their connections are accepted.
+	HasConnectionBacklog bool `protobuf:"varint,8,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Subscription) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Subscription) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Subscription) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *Subscription) GetReceivedIndex() uint64 {
+	if x != nil {
+		return x.ReceivedIndex
+	}
+	return 0
+}
+
+func (x *Subscription) GetStoredIndex() uint64 {
+	if x != nil {
+		return x.StoredIndex
+	}
+	return 0
+}
+
+func (x *Subscription) GetConfigurationChecksum() uint64 {
+	if x != nil {
+		return x.ConfigurationChecksum
+	}
+	return 0
+}
+
+func (x *Subscription) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *Subscription) GetHasConnectionBacklog() bool {
+	if x != nil {
+		return x.HasConnectionBacklog
+	}
+	return false
+}
+
+// ParentStatus is a parent's heartbeat.
+type ParentStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the latest Subscription. With sequence, they order the statuses across restarts of the parent.
+	SubscriberNonce      uint64 `protobuf:"fixed64,1,opt,name=subscriber_nonce,json=subscriberNonce,proto3" json:"subscriber_nonce,omitempty"`
+	SubscriptionSequence uint64 `protobuf:"varint,2,opt,name=subscription_sequence,json=subscriptionSequence,proto3" json:"subscription_sequence,omitempty"`
+	Sequence             uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender is a current voter, or a current gateway whose parent is a voter.
+	AcceptsChildren bool `protobuf:"varint,4,opt,name=accepts_children,json=acceptsChildren,proto3" json:"accepts_children,omitempty"`
+	// The oldest entry that the sender retains.
+	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The latest state that a voter has confirmed.
+	Confirmed *ConfirmedState `protobuf:"bytes,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Empty while the sender has no route to a primary.
+	Primary string `protobuf:"bytes,7,opt,name=primary,proto3" json:"primary,omitempty"`
+	Term    uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	// Changes whenever commands that the sender has forwarded may have been lost.
+	RouteEpoch uint64 `protobuf:"fixed64,9,opt,name=route_epoch,json=routeEpoch,proto3" json:"route_epoch,omitempty"`
+	// As in Heartbeat.
+	LeaseClockNs int64  `protobuf:"varint,10,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
+	StateFormat  uint32 `protobuf:"varint,11,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	CreditBytes  uint32 `protobuf:"varint,12,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	// Set if Subscription.configuration_checksum differs.
+	Configuration *StreamConfiguration `protobuf:"bytes,13,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Set if the subscriber belongs to no cell or to another one. Only the first three fields accompany it.
+	Genesis       *Genesis `protobuf:"bytes,14,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentStatus) Reset() {
+	*x = ParentStatus{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentStatus) ProtoMessage() {}
+
+func (x *ParentStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentStatus.ProtoReflect.Descriptor instead.
+func (*ParentStatus) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ParentStatus) GetSubscriberNonce() uint64 {
+	if x != nil {
+		return x.SubscriberNonce
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetSubscriptionSequence() uint64 {
+	if x != nil {
+		return x.SubscriptionSequence
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetAcceptsChildren() bool {
+	if x != nil {
+		return x.AcceptsChildren
+	}
+	return false
+}
+
+func (x *ParentStatus) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetConfirmed() *ConfirmedState {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+func (x *ParentStatus) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *ParentStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetRouteEpoch() uint64 {
+	if x != nil {
+		return x.RouteEpoch
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetLeaseClockNs() int64 {
+	if x != nil {
+		return x.LeaseClockNs
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetStateFormat() uint32 {
+	if x != nil {
+		return x.StateFormat
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetCreditBytes() uint32 {
+	if x != nil {
+		return x.CreditBytes
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetConfiguration() *StreamConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *ParentStatus) GetGenesis() *Genesis {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+// ConfirmedState is the checksum of the state after an entry, on which a voter and another replica have agreed.
+type ConfirmedState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Checksum      uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmedState) Reset() {
+	*x = ConfirmedState{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmedState) ProtoMessage() {}
+
+func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmedState.ProtoReflect.Descriptor instead.
+func (*ConfirmedState) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfirmedState) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ConfirmedState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ConfirmedState) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// StreamConfiguration is an encoded Configuration that has taken effect at index or earlier.
+type StreamConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Encoded       []byte                 `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamConfiguration) Reset() {
+	*x = StreamConfiguration{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamConfiguration) ProtoMessage() {}
+
+func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamConfiguration.ProtoReflect.Descriptor instead.
+func (*StreamConfiguration) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StreamConfiguration) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StreamConfiguration) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+// LogPage holds consecutive committed entries. One without entries shows a subscriber that it has missed a page.
+type LogPage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// The entry before the first one.
+	Previous      *LogPosition   `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Entries       []*StreamEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPage) Reset() {
+	*x = LogPage{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPage) ProtoMessage() {}
+
+func (x *LogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
+func (*LogPage) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogPage) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *LogPage) GetPrevious() *LogPosition {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *LogPage) GetEntries() []*StreamEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type StreamEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// An encoded Entry. Unset in the entries of the consensus layer.
+	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3,oneof" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamEntry) Reset() {
+	*x = StreamEntry{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamEntry) ProtoMessage() {}
+
+func (x *StreamEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamEntry.ProtoReflect.Descriptor instead.
+func (*StreamEntry) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StreamEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StreamEntry) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+// SnapshotRequest asks a member of the cell for a state that has applied min_index.
+type SnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CellId        uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SnapshotRequest) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 // RaftMessage mirrors the Raft library's message, so that entries are encoded without a copy.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -349,7 +931,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +943,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +956,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -479,7 +1061,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +1073,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +1086,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fence) GetRaftId() uint64 {
@@ -534,7 +1116,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +1128,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +1141,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ColdStart) GetTerm() uint64 {
@@ -593,7 +1175,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +1187,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +1200,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -647,7 +1229,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +1241,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +1254,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -753,7 +1335,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +1347,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1360,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -960,13 +1542,15 @@ type HeartbeatReply struct {
 	// The newest state format that the sender supports. 0 stands for 3.
 	SupportedStateFormat uint32               `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	DiskPressure         logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	// As in Subscription, for the sender's children.
+	HasConnectionBacklog bool `protobuf:"varint,90,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1562,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1575,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -1071,6 +1655,13 @@ func (x *HeartbeatReply) GetDiskPressure() logwire.DiskPressure {
 	return logwire.DiskPressure(0)
 }
 
+func (x *HeartbeatReply) GetHasConnectionBacklog() bool {
+	if x != nil {
+		return x.HasConnectionBacklog
+	}
+	return false
+}
+
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
 type ChecksumReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1675,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1687,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1700,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1143,7 +1734,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1746,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1759,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -1247,7 +1838,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1850,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1863,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -1501,15 +2092,17 @@ type ReadIndex struct {
 	OutgoingVoterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
 	// The incarnation whose reply counts, for each of voter_ids and then of outgoing_voter_ids.
 	VoterIncarnations []uint64 `protobuf:"fixed64,10,rep,packed,name=voter_incarnations,json=voterIncarnations,proto3" json:"voter_incarnations,omitempty"`
-	// The primary holds a master lease, so index needs no confirmation.
-	Leased        bool `protobuf:"varint,8,opt,name=leased,proto3" json:"leased,omitempty"`
+	// The primary holds a master lease or the sender is a parent, so index needs no confirmation.
+	Leased bool `protobuf:"varint,8,opt,name=leased,proto3" json:"leased,omitempty"`
+	// From a parent: the confirmed state checksum at index.
+	Checksum      *uint64 `protobuf:"fixed64,11,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +2114,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +2127,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -1607,6 +2200,13 @@ func (x *ReadIndex) GetLeased() bool {
 	return false
 }
 
+func (x *ReadIndex) GetChecksum() uint64 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
 // TrafficExchange has a request for a sample of the receiver's own traffic, or the report that answers it.
 type TrafficExchange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1621,7 +2221,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +2233,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +2246,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -1689,7 +2289,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2301,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2314,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -1742,7 +2342,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +2354,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +2367,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1806,7 +2406,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +2418,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2431,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Admission) GetName() string {
@@ -1876,7 +2476,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2488,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2501,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -1941,7 +2541,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2553,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2566,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetName() string {
@@ -2020,7 +2620,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2632,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2645,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -2104,7 +2704,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2716,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2729,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -2204,7 +2804,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2816,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2829,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -2309,7 +2909,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2921,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2934,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Identity) GetName() string {
@@ -2379,7 +2979,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2991,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +3004,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -2440,7 +3040,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xd3\a\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xa7\t\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -2463,7 +3063,57 @@ const file_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
 	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\x126\n" +
-	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xa5\x03\n" +
+	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\x12=\n" +
+	"\fsubscription\x18Z \x01(\v2\x19.lockcell.v1.SubscriptionR\fsubscription\x12\"\n" +
+	"\ris_for_parent\x18[ \x01(\bR\visForParent\x12>\n" +
+	"\rparent_status\x18\\ \x01(\v2\x19.lockcell.v1.ParentStatusR\fparentStatus\x12/\n" +
+	"\blog_page\x18] \x01(\v2\x14.lockcell.v1.LogPageR\alogPage\"\xbf\x02\n" +
+	"\fSubscription\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tstream_id\x18\x03 \x01(\x04R\bstreamId\x12%\n" +
+	"\x0ereceived_index\x18\x04 \x01(\x04R\rreceivedIndex\x12!\n" +
+	"\fstored_index\x18\x05 \x01(\x04R\vstoredIndex\x125\n" +
+	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
+	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x124\n" +
+	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\"\xc4\x04\n" +
+	"\fParentStatus\x12)\n" +
+	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
+	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
+	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12\x1f\n" +
+	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"firstIndex\x129\n" +
+	"\tconfirmed\x18\x06 \x01(\v2\x1b.lockcell.v1.ConfirmedStateR\tconfirmed\x12\x18\n" +
+	"\aprimary\x18\a \x01(\tR\aprimary\x12\x12\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\x12\x1f\n" +
+	"\vroute_epoch\x18\t \x01(\x06R\n" +
+	"routeEpoch\x12$\n" +
+	"\x0elease_clock_ns\x18\n" +
+	" \x01(\x03R\fleaseClockNs\x12!\n" +
+	"\fstate_format\x18\v \x01(\rR\vstateFormat\x12!\n" +
+	"\fcredit_bytes\x18\f \x01(\rR\vcreditBytes\x12F\n" +
+	"\rconfiguration\x18\r \x01(\v2 .lockcell.v1.StreamConfigurationR\rconfiguration\x12.\n" +
+	"\agenesis\x18\x0e \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\"V\n" +
+	"\x0eConfirmedState\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"E\n" +
+	"\x13StreamConfiguration\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x90\x01\n" +
+	"\aLogPage\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x124\n" +
+	"\bprevious\x18\x02 \x01(\v2\x18.lockcell.v1.LogPositionR\bprevious\x122\n" +
+	"\aentries\x18\x03 \x03(\v2\x18.lockcell.v1.StreamEntryR\aentries\"L\n" +
+	"\vStreamEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
+	"\apayload\x18\x02 \x01(\fH\x00R\apayload\x88\x01\x01B\n" +
+	"\n" +
+	"\b_payload\"G\n" +
+	"\x0fSnapshotRequest\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xa5\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2526,7 +3176,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xa7\x03\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xdd\x03\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -2538,7 +3188,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
 	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"r\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x124\n" +
+	"\x16has_connection_backlog\x18Z \x01(\bR\x14hasConnectionBacklog\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +
@@ -2585,7 +3236,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x12'\n" +
 	"\x0freplaces_member\x18P \x01(\bR\x0ereplacesMember\x12,\n" +
 	"\x12max_counter_offset\x18S \x01(\x04R\x10maxCounterOffset\x124\n" +
-	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
+	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xf1\x02\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
@@ -2597,7 +3248,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12-\n" +
 	"\x12voter_incarnations\x18\n" +
 	" \x03(\x06R\x11voterIncarnations\x12\x16\n" +
-	"\x06leased\x18\b \x01(\bR\x06leased\"\x9b\x01\n" +
+	"\x06leased\x18\b \x01(\bR\x06leased\x12\x1f\n" +
+	"\bchecksum\x18\v \x01(\x06H\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"\x9b\x01\n" +
 	"\x0fTrafficExchange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.lockcell.v1.GetTrafficR\arequest\x12,\n" +
@@ -2700,88 +3353,103 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
-	(*RaftMessage)(nil),          // 3: lockcell.v1.RaftMessage
-	(*Fence)(nil),                // 4: lockcell.v1.Fence
-	(*ColdStart)(nil),            // 5: lockcell.v1.ColdStart
-	(*LogPosition)(nil),          // 6: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),            // 7: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),            // 8: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),       // 9: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 10: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 11: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 12: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 13: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 14: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 15: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 16: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 17: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 18: lockcell.v1.PeerHello
-	(*Member)(nil),               // 19: lockcell.v1.Member
-	(*Membership)(nil),           // 20: lockcell.v1.Membership
-	(*Configuration)(nil),        // 21: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 22: lockcell.v1.Genesis
-	(*Identity)(nil),             // 23: lockcell.v1.Identity
-	(*Dispute)(nil),              // 24: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 25: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 26: lockcell.v1.MemberDirectory
-	(logwire.DiskPressure)(0),    // 27: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 28: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 29: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 30: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 31: lockcell.v1.Response
+	(*Subscription)(nil),         // 3: lockcell.v1.Subscription
+	(*ParentStatus)(nil),         // 4: lockcell.v1.ParentStatus
+	(*ConfirmedState)(nil),       // 5: lockcell.v1.ConfirmedState
+	(*StreamConfiguration)(nil),  // 6: lockcell.v1.StreamConfiguration
+	(*LogPage)(nil),              // 7: lockcell.v1.LogPage
+	(*StreamEntry)(nil),          // 8: lockcell.v1.StreamEntry
+	(*SnapshotRequest)(nil),      // 9: lockcell.v1.SnapshotRequest
+	(*RaftMessage)(nil),          // 10: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 11: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 12: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 13: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 14: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 15: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 16: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 17: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 18: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 19: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 20: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 21: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 22: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 23: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 24: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 25: lockcell.v1.PeerHello
+	(*Member)(nil),               // 26: lockcell.v1.Member
+	(*Membership)(nil),           // 27: lockcell.v1.Membership
+	(*Configuration)(nil),        // 28: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 29: lockcell.v1.Genesis
+	(*Identity)(nil),             // 30: lockcell.v1.Identity
+	(*Dispute)(nil),              // 31: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 32: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 33: lockcell.v1.MemberDirectory
+	(logwire.DiskPressure)(0),    // 34: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 35: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 36: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 37: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 38: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	8,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	9,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	12, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	22, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	25, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	15, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	16, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	26, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	13, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	13, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	10, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	14, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	7,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 15: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	6,  // 16: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	5,  // 17: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	6,  // 18: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	11, // 19: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	27, // 20: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	11, // 21: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	27, // 22: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 23: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 24: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	17, // 25: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	20, // 26: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	5,  // 27: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	22, // 28: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	28, // 29: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	29, // 30: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	30, // 31: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	31, // 32: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	6,  // 33: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	19, // 34: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	20, // 35: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	5,  // 36: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	17, // 37: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	20, // 38: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	22, // 39: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	24, // 40: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	15, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	16, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	19, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	29, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	32, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	22, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	23, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	33, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	20, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	20, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	17, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	21, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	3,  // 13: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
+	4,  // 14: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
+	7,  // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	5,  // 16: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	6,  // 17: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	29, // 18: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	13, // 19: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	8,  // 20: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	14, // 21: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 22: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	11, // 23: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	13, // 24: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	12, // 25: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	13, // 26: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	18, // 27: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	34, // 28: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	18, // 29: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	34, // 30: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 31: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 32: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	24, // 33: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	27, // 34: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	12, // 35: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	29, // 36: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	35, // 37: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	36, // 38: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	37, // 39: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	38, // 40: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	13, // 41: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	26, // 42: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	27, // 43: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	12, // 44: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	24, // 45: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	27, // 46: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	29, // 47: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	31, // 48: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2789,13 +3457,15 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_peer_proto_msgTypes[6].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

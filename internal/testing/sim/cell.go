@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
@@ -58,12 +59,22 @@ func (s *simulation) listMembers() (members []*host) {
 	return members
 }
 
-func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().core.Status().Ready }
+// listServingHosts returns the members and the gateways.
+func (s *simulation) listServingHosts() []*host { return append(s.listMembers(), s.gateways...) }
+
+func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().getStatus().Ready }
+
+func (e *engine) getStatus() *wire.ReplicaStatus {
+	if e.subscriber != nil {
+		return e.subscriber.Status()
+	}
+	return e.core.Status()
+}
 
 // isHealthy reports whether every member is a correct, caught-up replica with a primary.
 func (s *simulation) isHealthy() bool {
-	members := s.listMembers()
-	return len(members) > 0 && !s.log.isJoint && s.findPrimary() != nil &&
+	members := s.listServingHosts()
+	return len(members) > len(s.gateways) && !s.log.isJoint && s.findPrimary() != nil &&
 		!slices.ContainsFunc(members, func(h *host) bool { return h.hasLostData || !h.isReady() })
 }
 
@@ -98,9 +109,9 @@ func (s *simulation) requireSuccess(op *operation) {
 
 func (s *simulation) describeHosts() string {
 	var description strings.Builder
-	for _, h := range s.hosts {
+	for _, h := range s.listAllHosts() {
 		if e := h.getEngine(); e != nil {
-			status := e.core.Status()
+			status := e.getStatus()
 			fmt.Fprintf(&description, "\n%s: %s, term %d, applied %d of %d, lost data %t: %s",
 				h, status.Role, status.Term, status.AppliedIndex, e.disk.log.LastIndex(), h.hasLostData, status.Problem)
 		}

@@ -45,7 +45,10 @@ type clientSession struct {
 }
 
 func (s *simulation) addClient() *client {
-	c := &client{simulation: s, name: fmt.Sprint("client", len(s.clients)), clock: s.bootClock(), endpoints: s.hosts}
+	c := &client{simulation: s, name: fmt.Sprint("client", len(s.clients)), clock: s.bootClock(), endpoints: s.listAllHosts()}
+	if s.clientEndpoints != nil {
+		c.endpoints = s.clientEndpoints
+	}
 	s.clients = append(s.clients, c)
 	return c
 }

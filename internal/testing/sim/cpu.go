@@ -27,8 +27,9 @@ func (p *process) useCPU(cost time.Duration, run func()) {
 		run()
 		return
 	}
+	duration := time.Duration(float64(cost) / processor.coreCount)
 	s.schedule(&p.tasks, 0, func() {
-		processor.idleAt = max(processor.idleAt, s.now) + time.Duration(float64(cost)/processor.coreCount)
+		processor.idleAt = max(processor.idleAt, s.now) + duration
 		s.schedule(&p.tasks, processor.idleAt-s.now, run)
 	})
 }

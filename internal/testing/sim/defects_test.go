@@ -24,6 +24,10 @@ var scriptByDefect = map[defect.Name]func(*testing.T){
 	defect.SkipContinuityUpdate:    func(t *testing.T) { t.Helper(); runOldDiskScript(t, 3, 0) },
 	defect.ConfirmReadWithOldReply: TestReplyToAnEarlierReadConfirmsNoRead,
 	defect.ConfirmReadInLaterTerm:  TestVoterOfALaterTermConfirmsNoRead,
+	defect.ReadFromLostHistory:     TestGatewayWithALostHistoryAnswersNothing,
+	defect.AcceptForeignReadIndex:  TestRestartedGatewayTakesNoReadIndexOfItsPredecessor,
+	defect.ForwardOwnChecksum:      TestGatewaysThatDivergeEquallyDoNotConfirmEachOther,
+	defect.AnswerChildWithOldIndex: TestParentAnswersWithNoIndexThatItAskedForEarlier,
 	defect.SkipWatchOverGap:        TestWatchDeliversTheEventsThatASnapshotCovers,
 }
 
@@ -63,8 +67,12 @@ func requireSeedCatches(t *testing.T, name defect.Name) {
 	t.Helper()
 	var failedSeed uint64
 	var violation *Violation
+	run := RunSeed
+	if name == defect.PublishUnconfirmedState {
+		run = RunTreeSeed
+	}
 	defect.Enable(name)
-	runSeeds(maxSeedsPerDefect, RunSeed, func(seed uint64, result Result) bool {
+	runSeeds(maxSeedsPerDefect, run, func(seed uint64, result Result) bool {
 		if isSafetyViolation(result.Violation) && (violation == nil || seed < failedSeed) {
 			failedSeed, violation = seed, result.Violation
 		}
@@ -72,15 +80,16 @@ func requireSeedCatches(t *testing.T, name defect.Name) {
 	})
 	defect.Enable("")
 	require.NotNil(t, violation, "%d seeds passed", maxSeedsPerDefect)
-	require.Nil(t, RunSeed(failedSeed, nil).Violation, "seed %d fails without the defect too", failedSeed)
+	require.Nil(t, run(failedSeed, nil).Violation, "seed %d fails without the defect too", failedSeed)
 	t.Logf("seed %d: %v", failedSeed, violation)
 }
 
 func TestSimulationCatchesEachDefect(t *testing.T) {
+	scenarios := slices.Concat(flowScenarios, treeScenarios)
 	for _, name := range defect.ListNames() {
 		t.Run(string(name), func(t *testing.T) {
-			if index := slices.IndexFunc(flowScenarios, func(scenario flowScenario) bool { return slices.Contains(scenario.defects, name) }); index >= 0 {
-				requireFailure(t, flowScenarios[index], name)
+			if index := slices.IndexFunc(scenarios, func(scenario flowScenario) bool { return slices.Contains(scenario.defects, name) }); index >= 0 {
+				requireFailure(t, scenarios[index], name)
 			} else if script := scriptByDefect[name]; script != nil {
 				requireScriptCatches(t, script, name)
 			} else {

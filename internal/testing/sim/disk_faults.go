@@ -72,6 +72,9 @@ func (in *injector) divergeState(target *host) bool {
 // sides, so that the hosts without them are a majority.
 func (in *injector) loseDataInBareMajority(target *host) bool {
 	s := in.simulation
+	if target.isGateway {
+		return false
+	}
 	others := slices.DeleteFunc(s.listMembers(), func(h *host) bool { return h == target })
 	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	in.saveDiskImage(target)

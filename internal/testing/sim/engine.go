@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -22,7 +24,7 @@ import (
 const maintenanceInterval = 100 * time.Millisecond
 
 // engine is one start of a replica. Its log writer and applier run as separate tasks, as the server's
-// goroutines do. It implements node.Workers.
+// goroutines do. It implements node.VoterWorkers.
 type engine struct {
 	simulation *simulation
 	host       *host
@@ -30,13 +32,16 @@ type engine struct {
 	disk       *disk
 	tasks      taskGroup
 
-	replica                    *node.Replica
+	replica *node.Replica
+	// One of core and subscriber is nil.
 	core                       *replica.Core
+	subscriber                 *subscriber.Core
 	nextMaintenance, nextFlush time.Duration
 
-	logInbox       []*raftpb.Message
-	isWriting      bool
-	latestIdentity []byte
+	logInbox           []*raftpb.Message
+	subscriberLogInbox []subscriber.LogWrite
+	isWriting          bool
+	latestIdentity     []byte
 
 	machine    *state.Machine
 	applyInbox []*logwire.CommittedBatch
@@ -72,9 +77,17 @@ func openEngine(p *process) (*engine, error) {
 		s.openFiles(h.disk)
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
-	opened, err := node.Open(h.disk, options, e, h.readClock)
+	open := func() (node.Attach, error) { return node.OpenVoter(h.disk, options, e, h.readClock) }
+	if h.isGateway {
+		open = func() (node.Attach, error) { return gatewayEngine{e}.open(options.Options) }
+	}
+	opened, err := open()
+	if err != nil {
+		return nil, err
+	}
 	e.replica, e.core, e.machine = opened.Replica, opened.Replica.Core, opened.Machine
-	return e, err
+	e.subscriber = opened.Replica.Subscriber
+	return e, nil
 }
 
 func (e *engine) postToCore(run func(*replica.Core)) {
@@ -86,7 +99,7 @@ func (e *engine) finishRound(now time.Duration) {
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
-		e.core.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(e.simulation.clientWeight*len(e.process.connections)))
+		e.process.node.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(e.simulation.clientWeight*len(e.process.connections)))
 		e.simulation.detectRepair(e)
 	}
 }
@@ -103,19 +116,24 @@ func (e *engine) maintainDisk() {
 	s := e.simulation
 	limits, isRecoveryDurable := e.core.TruncationLimits(), e.core.IsRecoveryDurable()
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
-		if s.now >= e.nextFlush {
-			e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
-			if !e.core.KeepsFlushedState() || s.logRetentionBytes == 0 { // The server forces a flush beyond the retention.
-				s.requireNoError(e.disk.flushState())
-			}
-		}
-		retention := replica.Retention{MinBytes: s.logRetentionBytes, StateBytes: s.stateBytes, MaxBytes: math.MaxUint64}
-		s.requireNoError(replica.TruncateLog(e.disk, limits, retention))
+		e.flushAndTruncate(limits, e.core.KeepsFlushedState())
 		if isRecoveryDurable && e.disk.isCopied {
 			s.checkCopiedDiskIsCurrent(e)
 			e.disk.isCopied, e.disk.isOutdated = false, false
 		}
 	})
+}
+
+func (e *engine) flushAndTruncate(limits consensus.TruncationLimits, keepsFlushedState bool) {
+	s := e.simulation
+	if s.now >= e.nextFlush {
+		e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
+		if !keepsFlushedState || s.logRetentionBytes == 0 { // The server forces a flush beyond the retention.
+			s.requireNoError(e.disk.flushState())
+		}
+	}
+	retention := replica.Retention{MinBytes: s.logRetentionBytes, StateBytes: s.stateBytes, MaxBytes: math.MaxUint64}
+	s.requireNoError(replica.TruncateLog(e.disk, limits, retention))
 }
 
 func (e *engine) SaveIdentity(identity []byte) {
@@ -165,6 +183,10 @@ func (e *engine) Apply(batches []*logwire.CommittedBatch) {
 	for _, batch := range batches {
 		e.simulation.log.checkDelivery(e, batch.Entries)
 	}
+	e.enqueueBatches(batches)
+}
+
+func (e *engine) enqueueBatches(batches []*logwire.CommittedBatch) {
 	if e.applyInbox = append(e.applyInbox, batches...); len(e.applyInbox) == len(batches) {
 		e.scheduleIO(&e.host.applier, e.simulation.applyLatency, e.applyQueued)
 	}
@@ -191,11 +213,12 @@ func (e *engine) applyQueued() {
 	})
 }
 
-// corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.
+// corruptEntry adds a few nanoseconds, another number on each voter, to the lease clock. All gateways add the same
+// number, as they would if their release had a bug.
 func (e *engine) corruptEntry(entry *logwire.CommittedEntry) {
 	body := &logwire.Entry{}
 	e.simulation.requireNoError(body.UnmarshalVT(entry.Payload))
-	body.ClockAdvanceNs += int64(1 + slices.Index(e.simulation.hosts, e.host))
+	body.ClockAdvanceNs += int64(cmp.Or(1+slices.Index(e.simulation.hosts, e.host), 100))
 	entry.Payload = wire.AppendMessage(nil, body)
 	e.divergesNext, e.disk.divergedIndex = false, entry.Index
 	e.simulation.tracef(e.host.name, "diverged at index %d", entry.Index)

@@ -92,12 +92,14 @@ func (s *simulation) isMajority(membership *peerwire.Membership, isCounted func(
 }
 
 // canLoseData reports whether a majority of the voters keeps its data if target loses its own.
-func (s *simulation) canLoseData(target *host) bool { return s.hasIntactMajority(target, nil) }
+func (s *simulation) canLoseData(target *host) bool {
+	return target.isGateway || s.hasIntactMajority(target, nil)
+}
 
 // canRollBack is canLoseData for the membership that image holds too.
 func (s *simulation) canRollBack(target *host, image *disk) bool {
-	if !s.canLoseData(target) {
-		return false
+	if target.isGateway || !s.canLoseData(target) {
+		return target.isGateway
 	}
 	position, err := state.ReadPosition(image.store)
 	s.requireNoError(err)

@@ -20,11 +20,11 @@ type fault struct {
 	inject func(in *injector, target *host) bool
 }
 
-func listFaults() []fault {
-	return []fault{
+func (s *simulation) listFaults() []fault {
+	faults := []fault{
 		{"kill", (*injector).killProcess},
 		{"power loss", func(in *injector, target *host) bool { return in.cutPower(in.drawGroup(target, 0.3)) }},
-		{"power loss on all replicas", func(in *injector, _ *host) bool { return in.cutPower(in.simulation.hosts) }},
+		{"power loss on all replicas", func(in *injector, _ *host) bool { return in.cutPower(s.listAllHosts()) }},
 		{"planned stop", (*injector).retireProcess},
 		{"pause", (*injector).pauseProcess},
 		{"pause that stops the clock", (*injector).pauseMachine},
@@ -46,6 +46,10 @@ func listFaults() []fault {
 		{"membership change", (*injector).changeMembership},
 		{"client crash or pause", (*injector).interruptClient},
 	}
+	if len(s.gateways) > 0 {
+		return append(faults, listTreeFaults()...)
+	}
+	return faults
 }
 
 func (in *injector) killProcess(target *host) bool {
@@ -173,7 +177,7 @@ func (in *injector) transferPrimary(target *host) bool {
 
 func (in *injector) changeMembership(target *host) bool {
 	s, gateway := in.simulation, in.drawTarget()
-	if gateway.process == nil || s.log.cellID == 0 {
+	if gateway.process == nil || s.log.cellID == 0 || target.isGateway {
 		return false
 	}
 	switch choice := s.random.IntN(5); {

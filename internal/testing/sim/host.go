@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
@@ -14,6 +15,8 @@ const retireTimeout = 2 * time.Second
 type host struct {
 	simulation *simulation
 	name       string
+	// isGateway makes the host run a subscriber.
+	isGateway bool
 	// peers is the replica's --peers flag.
 	peers      map[string]string
 	timing     consensus.Timing
@@ -35,21 +38,29 @@ type host struct {
 
 	// hasLostData lasts from a loss, rollback or divergence until the replica is a correct, caught-up member again.
 	hasLostData bool
+	// hasLostHistory says that a script has given a gateway entries that the cell lacks.
+	hasLostHistory bool
 	// lostDisks were replaced by an empty or an older one.
 	lostDisks []*disk
 }
 
-// addHosts adds count hosts, named A, B and so on, whose --peers flags list all hosts so far.
+// addHosts adds count hosts, named A to Z and then AA to ZZ, whose --peers flags list all hosts so far.
 func (s *simulation) addHosts(count int) {
 	peers := map[string]string{}
 	for range count {
-		s.hosts = append(s.hosts, &host{
-			simulation: s, name: string(rune('A' + len(s.hosts))), peers: peers, timing: s.timing, clock: s.bootClock(), disk: newDisk(),
-			link: link{linkLimit: s.replicaLink},
-		})
+		added := s.newHost(strings.Repeat(string(rune('A'+len(s.hosts)%26)), 1+len(s.hosts)/26), len(s.hosts))
+		added.peers, s.hosts = peers, append(s.hosts, added)
 	}
 	for _, h := range s.hosts {
 		peers[h.name] = h.name + ":7601"
+	}
+}
+
+// newHost returns the machine of the voter or gateway with number, by which the zones are assigned in turn.
+func (s *simulation) newHost(name string, number int) *host {
+	return &host{
+		simulation: s, name: name, timing: s.timing, clock: s.bootClock(), disk: newDisk(),
+		link: link{linkLimit: s.replicaLink, zone: number % max(s.zoneCount, 1)},
 	}
 }
 
@@ -92,7 +103,7 @@ func (h *host) kill() {
 		c.reset()
 	}
 	h.endProcess()
-	for _, peer := range s.hosts {
+	for _, peer := range s.listAllHosts() {
 		s.schedule(nil, s.network.drawDelay(), func() { peer.reportPeerDown(h) })
 	}
 }

@@ -39,7 +39,7 @@ func (s *simulation) startInjector(workloads []*workload) {
 		stallProbability:   drawElement(s.random, 0, 0, 0.0005, 0.005),
 	}
 	for share := drawElement(s.random, 0.15, 0.3, 0.6); len(in.faults) < 2; {
-		in.faults = slices.DeleteFunc(listFaults(), func(fault) bool { return !s.drawBool(share) })
+		in.faults = slices.DeleteFunc(s.listFaults(), func(fault) bool { return !s.drawBool(share) })
 	}
 	s.injector = in
 	s.network.noise = linkNoise{
@@ -56,7 +56,7 @@ func (s *simulation) stopInjector() {
 	in := s.injector
 	s.tracef("fault", "all faults end")
 	s.injector, s.network.noise, in.tasks.hasEnded = nil, linkNoise{}, true
-	for _, h := range s.hosts {
+	for _, h := range s.listAllHosts() {
 		h.disk.writesUntilFailure = 0
 		if e := h.getEngine(); e != nil {
 			e.divergesNext = false // An idle cell may never apply the entry that this fault waits for.
@@ -83,12 +83,12 @@ func (in *injector) drawTarget() *host {
 	if primary := s.findPrimary(); primary != nil && s.drawBool(0.35) {
 		return primary
 	}
-	return drawElement(s.random, s.hosts...)
+	return drawElement(s.random, s.listAllHosts()...)
 }
 
 // drawGroup returns target and a random subset of the other hosts.
 func (in *injector) drawGroup(target *host, share float64) []*host {
-	return slices.DeleteFunc(slices.Clone(in.simulation.hosts), func(h *host) bool { return h != target && !in.simulation.drawBool(share) })
+	return slices.DeleteFunc(in.simulation.listAllHosts(), func(h *host) bool { return h != target && !in.simulation.drawBool(share) })
 }
 
 func (in *injector) inject(target *host) {

@@ -27,7 +27,8 @@ const (
 func (p *process) Publish(publication apply.Publication) {
 	s, position := p.simulation, publication.Position
 	// The checker has no log before the first election.
-	if position.Index != 0 && s.log.getLastIndex() != 0 && position.Checksum != s.log.getEntry(position.Index).checksum {
+	if position.Index != 0 && s.log.getLastIndex() != 0 && !p.host.hasLostHistory &&
+		position.Checksum != s.log.getEntry(position.Index).checksum {
 		s.failf("answer from a diverged state", "%s publishes index %d", p.host, position.Index)
 	}
 }

@@ -25,8 +25,17 @@ type linkLimit struct {
 
 type link struct {
 	linkLimit
+	// zone is that of the machine. Clients are in the first.
+	zone                    int
 	idleAt                  time.Duration
 	sentCount, droppedCount int
+}
+
+func (s *simulation) getZoneDelay(from, to *link) time.Duration {
+	if from.zone == to.zone {
+		return 0
+	}
+	return s.zoneLatency
 }
 
 // enqueue returns the time from now until the packets have left.
@@ -95,7 +104,7 @@ func (t *stream) countSegments() int { return t.acknowledgedCount + len(t.segmen
 // write calls deliver when sizeBytes have arrived, after the deliveries of all earlier writes.
 func (t *stream) write(sizeBytes int, deliver func()) {
 	if s := t.simulation; !t.isLimited() {
-		t.arrivalAt = max(t.arrivalAt, s.now+s.network.drawDelay())
+		t.arrivalAt = max(t.arrivalAt, s.now+s.network.drawDelay()+s.getZoneDelay(t.link, t.reverse.link))
 		s.schedule(t.tasks, t.arrivalAt-s.now, deliver)
 		return
 	}
@@ -147,7 +156,7 @@ func (t *stream) transmit(data *segment) {
 		delay = t.arrivalAt - s.now
 	}
 	deliveredCount, receivedSentAt := reverse.deliveredCount, reverse.receivedSentAt
-	s.schedule(t.tasks, delay+s.linkLatency, func() {
+	s.schedule(t.tasks, delay+s.linkLatency+s.getZoneDelay(t.link, t.reverse.link), func() {
 		if data != nil {
 			t.receiveSegment(data)
 		}

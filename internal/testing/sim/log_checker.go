@@ -231,6 +231,9 @@ func (c *logChecker) checkGatewayOnlyMembers(next *peerwire.Membership, raftConf
 
 // checkState compares the state of e with the reference at the same index.
 func (c *logChecker) checkState(e *engine, position state.Position) {
+	if e.host.hasLostHistory {
+		return
+	}
 	switch expected := c.getEntry(position.Index).checksum; {
 	case position.Checksum == expected:
 		e.disk.divergedIndex = 0 // A crash or a snapshot has dropped the incorrect state.

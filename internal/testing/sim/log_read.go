@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 )
 
@@ -19,13 +20,13 @@ func (l failingLog) CachedEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, 
 	return entries, err
 }
 
-func (e *engine) ReadLog(request consensus.LogRead) {
+func (e *engine) ReadLog(request consensus.LogRead, finish func([]*raftpb.Entry) node.Input) {
 	s := e.simulation
 	s.countState("log read from the disk")
 	// The log can change between the read and its completion.
 	entries, err := replica.ReadLog(e.disk.Log(), request)
 	s.requireNoError(err)
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
-		e.postToCore(func(core *replica.Core) { core.FinishLogRead(request, entries) })
+		e.process.post(finish(entries))
 	})
 }

@@ -31,6 +31,8 @@ type network struct {
 	simulation *simulation
 	noise      linkNoise
 	rules      []*linkRule
+	// observe, if set, sees each message between members when it is sent.
+	observe func(from, to *host, message *peerwire.PeerMessage, sizeBytes int)
 }
 
 // addRule applies rule until the returned function is called.
@@ -78,6 +80,10 @@ func (n *network) send(from, to *host, message *peerwire.PeerMessage) {
 	frame := wire.AppendMessage(nil, message)
 	s.result.Fingerprint = bits.RotateLeft64(s.result.Fingerprint, 1) ^ xxhash.Sum64(frame) ^ uint64(s.now)
 	deliver := func() { n.deliver(from, to, frame) }
+	zoneDelay := s.getZoneDelay(&from.link, &to.link)
+	if n.observe != nil {
+		n.observe(from, to, message, len(frame))
+	}
 	switch {
 	case rule != nil && rule.holdsMessages:
 		rule.held = append(rule.held, deliver)
@@ -85,12 +91,12 @@ func (n *network) send(from, to *host, message *peerwire.PeerMessage) {
 	case from.link.packetsPerSecond > 0:
 		from.process.enqueuePeerMessage(to.process, message)
 	case s.keepsMessageOrder:
-		s.schedule(nil, s.linkLatency, deliver)
+		s.schedule(nil, s.linkLatency+zoneDelay, deliver)
 	case isDuplicable(message) && s.drawBool(n.noise.duplication):
 		s.schedule(nil, s.drawSkewedDuration(maxMessageDelay, 12), deliver)
 		fallthrough
 	default:
-		s.schedule(nil, n.drawDelay(), deliver)
+		s.schedule(nil, n.drawDelay()+zoneDelay, deliver)
 	}
 }
 

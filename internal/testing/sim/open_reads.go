@@ -104,7 +104,7 @@ func (c *call) isOverdue() bool {
 	switch {
 	case c.pooled.LastError().GetCode() == wire.Code_OVERLOADED:
 		return false
-	case !slices.ContainsFunc(s.listMembers(), func(h *host) bool { return slices.Contains(c.client.endpoints, h) }):
+	case !slices.ContainsFunc(s.listServingHosts(), func(h *host) bool { return slices.Contains(c.client.endpoints, h) }):
 		return false
 	case wait != nil:
 		index, claim := s.model.locks[wait.Path].findClaim(wait.SessionId)
@@ -147,7 +147,7 @@ func (s *simulation) checkGatewaysAreIdle() {
 }
 
 func (s *simulation) checkGatewayLoads(isExpected func(gateway.Load) bool) {
-	for _, h := range s.listMembers() {
+	for _, h := range s.listServingHosts() {
 		if !s.pollUntil(func() bool { return h.process == nil || isExpected(h.process.node.Gateway().GetLoad()) }) {
 			s.failf("gateway leak", "%s still has %+v", h, h.process.node.Gateway().GetLoad())
 		}

@@ -90,7 +90,7 @@ func (p *process) collectInputs() {
 
 // getAttachedEngine returns nil unless the node runs the core of p.engine.
 func (p *process) getAttachedEngine() *engine {
-	if p.engine == nil || p.engine.core != p.node.Core() {
+	if p.engine == nil || p.engine.core != p.node.Core() || p.engine.subscriber != p.node.Subscriber() {
 		return nil
 	}
 	return p.engine
@@ -102,7 +102,7 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 		e.contacts.now = max(e.contacts.now, now)
 	}
 	for _, input := range inputs {
-		if message, ok := input.(node.Message); ok && p.getAttachedEngine() != nil {
+		if message, ok := input.(node.Message); ok && p.getAttachedEngine() != nil && !p.host.isGateway {
 			sender := p.simulation.findHost(message.Peer)
 			p.engine.contacts.recordReceipt(sender, message.Body)
 			p.engine.recordWitness(sender, message.Body)
@@ -114,7 +114,9 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 	if cause := p.stopCause; cause != nil {
 		p.stopCause = nil
 		p.stopEngine(cause)
-	} else if e := p.getAttachedEngine(); e != nil {
+	} else if e := p.getAttachedEngine(); e != nil && p.host.isGateway {
+		gatewayEngine{e}.finishRound(now)
+	} else if e != nil {
 		e.finishRound(now)
 	}
 	p.isRunnable = false
@@ -161,6 +163,9 @@ func (p *process) startEngine() {
 	p.engine = e
 	p.prepareMachine(e.machine)
 	p.post(node.Attach{Replica: e.replica, Machine: e.machine})
+	if p.host.isGateway {
+		p.host.setDirectory(p.simulation.listAllHosts())
+	}
 }
 
 func (p *process) stopEngine(cause error) {
@@ -184,6 +189,7 @@ func (p *process) handleEngineError(err error) {
 			s.failf("intact data set aside", "%s: %v", h, err)
 		}
 		h.replaceDisk(newDisk())
+		h.hasLostHistory = false
 		s.reportTransition(h, "set its data aside")
 	case !errors.Is(err, errInjected):
 		s.failf("unexpected error", "%s: %v", h, err)
@@ -211,10 +217,10 @@ func (p *process) Send(peer string, message *peerwire.PeerMessage) {
 	if e := p.getAttachedEngine(); e != nil {
 		e.contacts.recordSend(message)
 	}
-	if address := p.addressByName[peer]; address != "" {
-		if receiver := cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer)); !p.simulation.routesByAddress || receiver.peers[peer] == address {
-			p.simulation.network.send(p.host, receiver, message)
-		}
+	// A member needs no address for a gateway, because it answers on the connection that the gateway has dialed.
+	address, receiver := p.addressByName[peer], cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer))
+	if receiver.isGateway || address != "" && (!p.simulation.routesByAddress || receiver.peers[peer] == address) {
+		p.simulation.network.send(p.host, receiver, message)
 	}
 }
 
@@ -227,6 +233,9 @@ func (p *process) ExecuteLocally(call *router.Call) {
 }
 
 func (p *process) checkReads(machine *state.Machine, calls []*router.Call, minIndex uint64) {
+	if p.host.hasLostHistory {
+		p.simulation.failf("stale read", "%s executes a read on entries that the cell has lost", p.host)
+	}
 	if index := machine.Position().Index; index >= minIndex {
 		for _, call := range calls {
 			if call.Request.Tag != 0 { // Otherwise it is a read of the gateway itself.

@@ -17,36 +17,54 @@ import (
 func RunSeed(seed uint64, trace io.Writer) Result {
 	return runScenario(seed, trace, func(s *simulation) {
 		s.startCell(s.drawSettings())
-		if s.drawBool(0.2) { // As during a rolling change of the settings, from each replica's next start on.
-			for _, h := range s.hosts {
-				h.timing.MasterLease = s.drawMasterLease()
-			}
-		}
-		workloads := make([]*workload, 2+s.random.IntN(3))
-		thinkTime := drawElement(s.random, 50*time.Millisecond, 150*time.Millisecond, 400*time.Millisecond)
-		for i := range workloads {
-			workloads[i] = s.startWorkload(thinkTime)
-		}
-		if seed%groupSeedInterval == 0 {
-			s.startGroup()
-		}
-		if s.drawBool(0.8) {
-			s.waitUntilHealthy()
-		}
-		s.startInjector(workloads)
-		s.runFor(s.drawSkewedDuration(16*time.Second, 3))
-		s.stopInjector()
-		s.hasOperator = true
-		s.checkRecovery()
-		s.checkOpenReads()
-		if len(s.shardWorkers) > 0 {
-			s.checkGroupLiveness()
-		}
-		if s.drawBool(0.2) {
-			s.checkSessionLiveness()
-		}
-		s.checkGatewaysAreIdle()
+		s.runRandomSchedule(seed)
 	})
+}
+
+// RunTreeSeed is RunSeed for a cell with gateways that subscribe to its log.
+func RunTreeSeed(seed uint64, trace io.Writer) Result {
+	return runScenario(seed, trace, func(s *simulation) {
+		chosen := s.drawSettings()
+		chosen.zoneCount = drawElement(s.random, 1, 1, 2, 3)
+		chosen.zoneLatency = drawElement(s.random, 0, time.Millisecond, 10*time.Millisecond)
+		chosen.routesDirectly, chosen.maxSpoolBytes = s.drawBool(0.15), drawElement[uint64](s.random, 0, 0, 1<<10)
+		s.startCell(chosen)
+		s.addGateways(drawElement(s.random, 1, 2, 3, 3, 4, 4, 7, 7, 9))
+		s.runRandomSchedule(seed)
+	})
+}
+
+func (s *simulation) runRandomSchedule(seed uint64) {
+	if s.drawBool(0.2) { // As during a rolling change of the settings, from each replica's next start on.
+		for _, h := range s.hosts {
+			h.timing.MasterLease = s.drawMasterLease()
+		}
+	}
+	workloads := make([]*workload, 2+s.random.IntN(3))
+	thinkTime := drawElement(s.random, 50*time.Millisecond, 150*time.Millisecond, 400*time.Millisecond)
+	for i := range workloads {
+		workloads[i] = s.startWorkload(thinkTime)
+	}
+	if seed%groupSeedInterval == 0 {
+		s.startGroup()
+	}
+	if s.drawBool(0.8) {
+		s.waitUntilHealthy()
+	}
+	s.startInjector(workloads)
+	s.runFor(s.drawSkewedDuration(16*time.Second, 3))
+	s.stopInjector()
+	s.hasOperator = true
+	s.checkRecovery()
+	s.checkTree()
+	s.checkOpenReads()
+	if len(s.shardWorkers) > 0 {
+		s.checkGroupLiveness()
+	}
+	if s.drawBool(0.2) {
+		s.checkSessionLiveness()
+	}
+	s.checkGatewaysAreIdle()
 }
 
 func (s *simulation) drawMasterLease() time.Duration {
@@ -98,6 +116,9 @@ func (s *simulation) checkRecovery() {
 		if !isRemoved() {
 			s.log.checkDigest(h.getEngine())
 		}
+	}
+	for _, h := range s.gateways {
+		s.checkGatewayRecovery(h)
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("sim.count", 300, "number of seeds of TestSeeds; a tenth of it with -short")
+	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeeds and TestTreeSeeds")
+	seedCount   = flag.Uint64("sim.count", 300, "number of seeds of each of them; a tenth of it with -short")
 	workerCount = flag.Int("sim.workers", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
 	isTraced    = flag.Bool("sim.trace", false, "run only the seed -sim.first, and print every step")
 )
@@ -61,13 +61,17 @@ func runSeeds(count uint64, run func(seed uint64, trace io.Writer) Result, recor
 	workers.Wait()
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T)     { requireSeedsPass(t, RunSeed) }
+func TestTreeSeeds(t *testing.T) { requireSeedsPass(t, RunTreeSeed) }
+
+func requireSeedsPass(t *testing.T, run func(seed uint64, trace io.Writer) Result) {
+	t.Helper()
 	count := *seedCount
 	if testing.Short() {
 		count /= 10
 	}
 	seedCountByState, totalByState, failedSeedsByCheck := map[string]int{}, map[string]int{}, map[string][]uint64{}
-	runSeeds(count, RunSeed, func(seed uint64, result Result) bool {
+	runSeeds(count, run, func(seed uint64, result Result) bool {
 		for name, occurrenceCount := range result.Coverage {
 			seedCountByState[name]++
 			totalByState[name] += occurrenceCount
@@ -86,8 +90,8 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("coverage of %d seeds from %d:%s", count, *firstSeed, &report)
 	for check, seeds := range failedSeedsByCheck {
-		t.Errorf("%s: %d seeds failed, first %v; replay one with -run TestSeeds -sim.trace -sim.first SEED",
-			check, len(seeds), seeds[:min(len(seeds), 20)])
+		t.Errorf("%s: %d seeds failed, first %v; replay one with -run %s -sim.trace -sim.first SEED",
+			check, len(seeds), seeds[:min(len(seeds), 20)], t.Name())
 	}
 }
 
@@ -95,6 +99,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
 		expected := RunSeed(seed, nil)
 		require.Equal(t, expected, RunSeed(seed, nil), "seed %d", seed)
+		require.Equal(t, RunTreeSeed(seed, nil), RunTreeSeed(seed, nil), "seed %d with gateways", seed)
 	}
 	require.Equal(t, RunSeed(1, nil), RunSeed(1, io.Discard), "tracing changed the run")
 }

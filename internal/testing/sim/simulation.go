@@ -80,14 +80,23 @@ type settings struct {
 	clientWeight int
 	// usesTLS selects the CPU time of a handshake.
 	usesTLS bool
+	// The members are spread evenly over zoneCount zones, between which a packet takes zoneLatency longer.
+	zoneCount   int
+	zoneLatency time.Duration
+	// routesDirectly and maxSpoolBytes are subscriber.Options. The latter is unlimited if it is 0.
+	routesDirectly bool
+	maxSpoolBytes  uint64
 }
 
 type simulation struct {
 	scheduler
 	settings
 	network network
-	hosts   []*host
-	clients []*client
+	// hosts are in the Raft configuration, or may be added to it. gateways are subscribers.
+	hosts, gateways []*host
+	clients         []*client
+	// clientEndpoints, if not nil, are the endpoints of new clients in place of all hosts.
+	clientEndpoints []*host
 	// shardWorkers is empty in a run without a shard group.
 	shardWorkers []*shardWorker
 
@@ -172,8 +181,15 @@ func (s *simulation) reportTransition(h *host, name string) {
 }
 
 func (s *simulation) findHost(name string) *host {
-	return s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.name == name })]
+	hasName := func(h *host) bool { return h.name == name }
+	if index := slices.IndexFunc(s.hosts, hasName); index >= 0 {
+		return s.hosts[index]
+	}
+	return s.gateways[slices.IndexFunc(s.gateways, hasName)]
 }
+
+// listAllHosts returns the hosts and then the gateways.
+func (s *simulation) listAllHosts() []*host { return slices.Concat(s.hosts, s.gateways) }
 
 // transitionHandler turns the log records of a replica into trace lines and coverage.
 type transitionHandler struct{ host *host }

@@ -63,7 +63,7 @@ func (s *simulation) startWorkload(thinkTime time.Duration) *workload {
 		w.secret = []byte("session secret of " + w.name)
 	}
 	if s.drawBool(0.3) { // Other pools avoid a primary and a lagging gateway.
-		w.endpoints = []*host{drawElement(s.random, s.hosts...)}
+		w.endpoints = []*host{drawElement(s.random, s.listAllHosts()...)}
 	}
 	w.generators.parent = &w.tasks
 	for range 1 + s.random.IntN(2) {
@@ -83,7 +83,7 @@ func (w *workload) drawTimeout() time.Duration {
 func (w *workload) startOperation() {
 	s := w.simulation
 	if s.drawBool(0.2) {
-		w.gatewayIndex = s.random.IntN(len(s.hosts))
+		w.gatewayIndex = s.random.IntN(len(s.listAllHosts()))
 	}
 	w.startBackgroundOperations()
 	switch percentile := s.random.IntN(100); {
@@ -161,7 +161,7 @@ func (w *workload) drawEphemeralWrite() *wire.Request {
 // startWrite uses one of the three forms of request ID.
 func (w *workload) startWrite(request *wire.Request) {
 	s := w.simulation
-	if gateway := s.hosts[w.gatewayIndex]; gateway.process != nil && s.drawBool(0.3) {
+	if gateway := s.listAllHosts()[w.gatewayIndex]; gateway.process != nil && s.drawBool(0.3) {
 		request.SessionSecret = w.secret
 		s.sendOnce(gateway, request).caller = w.caller
 		w.scheduleNext(nil)

@@ -26,7 +26,7 @@ func (w *workload) maybeChangeRules() {
 	hasAllPermissions := s.model.rules.hasRule(w.caller, func(rule *wire.AclRule) bool {
 		return rule.Path == "/" && rule.Permissions&allOrdinaryPermissions == allOrdinaryPermissions
 	})
-	switch gateway := drawElement(s.random, s.hosts...); {
+	switch gateway := drawElement(s.random, s.listAllHosts()...); {
 	case gateway.process == nil:
 	case !hasAllPermissions && s.drawBool(0.3):
 		s.sendOnce(gateway, newSetRuleRequest("/", w.caller.Principal, allOrdinaryPermissions)).caller = operator

@@ -74,7 +74,7 @@ func (w *workload) cancelAcquire(session *clientSession, lockIndex int, acquireI
 		cancel.AcquireId = nil
 	}
 	request := &wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: cancel}, SessionSecret: w.secret}
-	if gateway := drawElement(s.random, s.hosts...); gateway.process != nil && s.drawBool(0.5) { // One connection keeps the order.
+	if gateway := drawElement(s.random, s.listAllHosts()...); gateway.process != nil && s.drawBool(0.5) { // One connection keeps the order.
 		s.sendOnce(gateway, request).caller = w.caller
 	} else {
 		w.startMutation(request, func(op *operation) { w.recordGrant(session, lockIndex, op) })

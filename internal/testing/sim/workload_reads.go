@@ -31,7 +31,7 @@ func (w *workload) resumeWatch() {
 		w.watchCursor = drawElement(s.random, s.model.history...).revision
 	}
 	// A gateway serves watches only while it is ready.
-	if gateway := s.hosts[w.gatewayIndex]; gateway.isReady() {
+	if gateway := s.listAllHosts()[w.gatewayIndex]; gateway.isReady() {
 		w.watchCursor = s.model.checkWatchHistory(gateway.process.machine, w.watchCursor, 1+s.random.IntN(16))
 	}
 }

@@ -1,0 +1,68 @@
+package subscriber
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+// A subscriber can hold entries that the cell has lost, in a restore or in a cold start from old disks. It answers
+// nothing from them, because its checksums match none of the cell's. The rules here only make it notice that, keep its
+// data for the operator, and start again with a snapshot. model/tree_history.pml checks the safety of that.
+
+// SetMinGeneration reports the generation of the cell that this process belonged to, or was told to join, before this
+// start. The subscriber joins no cell of an earlier one.
+func (c *Core) SetMinGeneration(generation uint64) { c.minGeneration = generation }
+
+// ReplacementError wraps the consensus.ErrLogConflict of a subscriber whose cell has been replaced by Successor.
+type ReplacementError struct {
+	error
+	Successor *peerwire.Genesis
+}
+
+func (e *ReplacementError) Unwrap() error { return e.error }
+
+// receiveGenesis takes the cell of a candidate, which differs from this subscriber's.
+func (c *Core) receiveGenesis(peer string, genesis *peerwire.Genesis) {
+	switch own := c.identity.Genesis; {
+	case own == nil && genesis.Generation >= c.minGeneration:
+		identity := &peerwire.Identity{Name: c.identity.Name, RaftId: c.identity.RaftId, Genesis: genesis}
+		c.stop(&consensus.AdoptionError{Identity: identity})
+	case own != nil && genesis.Generation > own.Generation && slices.Contains(genesis.AncestorIds, own.CellId):
+		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",
+			consensus.ErrLogConflict, peer, genesis.Generation, own.Generation), genesis})
+	}
+}
+
+// isParentServing reports whether the parent's history is the cell's. One without a primary may itself have lost
+// entries, so a difference from it proves nothing.
+func (c *Core) isParentServing() bool { return c.parent.Status.GetPrimary() != "" }
+
+// checkHistory compares the log with the entries that the parent names. The cold starts are among them, because the
+// parent may have truncated the other differing entries.
+func (c *Core) checkHistory(status *peerwire.ParentStatus) {
+	for _, coldStart := range c.members.configuration.GetColdStarts() {
+		c.checkEntry(logposition.Get(coldStart))
+	}
+	c.checkEntry(logposition.Get(status.Confirmed))
+}
+
+// checkEntry stops the subscriber if its log or its state contradicts an entry of the parent.
+func (c *Core) checkEntry(entry logposition.Position) {
+	if entry.Term == 0 || entry.Index > c.log.Last().Index || !c.isParentServing() {
+		return
+	}
+	own := logposition.Position{Index: max(entry.Index, c.log.FirstIndex()-1)}
+	own.Term = c.log.FindTerm(own.Index)
+	if state := c.applied.Position(); state.Index >= entry.Index && state.Index < own.Index {
+		own = logposition.Position{Term: state.Term, Index: state.Index}
+	}
+	// Terms never decrease along a log, so the term of a later entry bounds that of a truncated one.
+	if own.Term != 0 && (own.Term < entry.Term || own.Index == entry.Index && own.Term != entry.Term) {
+		c.stop(fmt.Errorf("%w: entry %d has term %d here, and entry %d has term %d on %s",
+			consensus.ErrLogConflict, own.Index, own.Term, entry.Index, entry.Term, c.parent.Name))
+	}
+}

@@ -1,0 +1,133 @@
+package subscriber
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/logstream"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+// stream is the subscriber's side of its subscriptions.
+type stream struct {
+	nonce, sequence uint64
+	// id starts at nonce, so that a page for an earlier start is not taken for a gap in this stream.
+	id                 uint64
+	nextSubscriptionAt time.Duration
+	// contacts are the members that got the latest subscription.
+	contacts            []string
+	unacknowledgedBytes int
+	load                logstream.Load
+	// restartCount numbers the restarts of the log, which make the earlier writes obsolete.
+	restartCount uint64
+}
+
+// restart asks the parent for the entries after the last received one.
+func (s *stream) restart() { s.id, s.nextSubscriptionAt = s.id+1, 0 }
+
+// SetLoad reports the clients of this subscriber and of its children.
+func (c *Core) SetLoad(load logstream.Load) { c.stream.load = load }
+
+func (c *Core) selectParent() {
+	previous := c.parent.Name
+	c.parent = c.parents.Select(c.now, c.log.Last().Index+1)
+	if c.parent.Name != previous {
+		c.options.Logger.Info("the parent has changed", "parent", c.parent.Name, "previous", previous)
+		c.stream.restart()
+	}
+	if c.parent.Name != "" {
+		c.followStatus(c.parent.Status)
+	}
+}
+
+func (c *Core) receiveStatus(peer string, status *peerwire.ParentStatus) {
+	if c.parents.RecordStatus(peer, status, c.now) && peer == c.parent.Name && status.AcceptsChildren {
+		c.parent.Status = status
+		c.followStatus(status)
+	}
+}
+
+// followStatus takes a status of the parent, any number of times.
+func (c *Core) followStatus(status *peerwire.ParentStatus) {
+	if status.Configuration != nil {
+		c.receiveConfiguration(status.Configuration, status.Confirmed.GetIndex())
+	}
+	c.checkHistory(status)
+	c.receiveConfirmedState(status.Confirmed)
+}
+
+func (c *Core) receivePage(page *peerwire.LogPage) {
+	previous, last := logposition.Get(page.Previous), c.log.Last()
+	if previous.Index > last.Index {
+		if page.StreamId == c.stream.id {
+			c.stream.restart()
+		}
+		return
+	}
+	if previous.Index+uint64(len(page.Entries)) <= last.Index {
+		return
+	}
+	// A page of an earlier stream can overlap the log.
+	knownCount := last.Index - previous.Index
+	if knownCount > 0 {
+		previous = logposition.Position{Term: page.Entries[knownCount-1].Term, Index: last.Index}
+	}
+	if previous != last {
+		c.checkEntry(previous)
+		return
+	}
+	entries := make([]logwire.CommittedEntry, 0, len(page.Entries))
+	for offset, entry := range page.Entries[knownCount:] {
+		index := last.Index + 1 + uint64(offset)
+		entries = append(entries, logwire.CommittedEntry{Index: index, Term: entry.Term, Payload: entry.Payload})
+	}
+	c.log.Append(entries)
+	c.effects.WriteLog(LogWrite{Entries: entries, restartCount: c.stream.restartCount})
+}
+
+// restartLog drops the log, and continues it after last.
+func (c *Core) restartLog(last logposition.Position) {
+	c.stream.restartCount++
+	c.stream.restart()
+	c.log.Restart(last)
+	c.effects.WriteLog(LogWrite{RestartAfter: &last, restartCount: c.stream.restartCount})
+}
+
+// FinishWrite reports that writes from Effects.WriteLog are complete.
+func (c *Core) FinishWrite(writes []LogWrite) {
+	for _, write := range writes {
+		if write.restartCount == c.stream.restartCount {
+			c.log.SetStoredIndex(write.getLastIndex())
+			c.stream.unacknowledgedBytes += logstream.MeasureEntries(write.Entries...)
+		}
+	}
+}
+
+func (c *Core) sendSubscriptions() {
+	s := &c.stream
+	isDue := c.now >= s.nextSubscriptionAt || s.unacknowledgedBytes >= logstream.AcknowledgementBytes
+	c.parents.VisitContacts(func(name string) { isDue = isDue || !slices.Contains(s.contacts, name) })
+	if !isDue {
+		return
+	}
+	s.sequence++
+	s.nextSubscriptionAt, s.unacknowledgedBytes, s.contacts = c.now+logstream.SubscriptionInterval, 0, s.contacts[:0]
+	_, configurationChecksum := c.log.Configuration()
+	c.parents.VisitContacts(func(name string) {
+		subscription := &peerwire.Subscription{
+			Nonce: s.nonce, Sequence: s.sequence, ConfigurationChecksum: configurationChecksum,
+		}
+		if name == c.parent.Name {
+			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
+			if c.storedLog.SizeBytesAfter(c.applied.Position().Index) <= c.options.MaxSpoolBytes {
+				subscription.StoredIndex = c.log.StoredIndex()
+			}
+			subscription.ConnectionCount = s.load.ConnectionCount
+			subscription.HasConnectionBacklog = s.load.HasConnectionBacklog
+		}
+		s.contacts = append(s.contacts, name)
+		c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})
+	})
+}

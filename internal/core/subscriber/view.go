@@ -1,0 +1,75 @@
+package subscriber
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/logstream"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/topology"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func (c *Core) measureLag() {
+	if c.parent.Name == "" || c.load.isActive {
+		return
+	}
+	heartbeatInterval := logstream.GetHeartbeatInterval(c.options.Timing)
+	c.lag.Measure(c.now, c.applied.ConfirmedIndex(), c.parent.Status.Confirmed.GetIndex(), heartbeatInterval)
+	c.hasCaughtUp = c.hasCaughtUp || !c.lag.IsLagging()
+}
+
+func (c *Core) isStale() bool {
+	return !c.hasCaughtUp || c.load.isActive || c.lag.IsStale() || c.stopReason != nil
+}
+
+func (c *Core) updateView() {
+	view := router.View{IsSubscriber: true, Stale: c.isStale(), StateFormat: c.applied.Position().Format}
+	view.Lagging = view.Stale || c.lag.IsLagging()
+	isSilent := c.parent.IsSilent && !defect.IsEnabled(defect.KeepStatusOfSilentParent)
+	if status := c.parent.Status; status != nil && !isSilent && c.stopReason == nil {
+		view.Primary, view.Term, view.CreditBytes = status.Primary, status.Term, int(status.CreditBytes)
+		view.LeaseClock, view.StateFormat = time.Duration(status.LeaseClockNs), status.StateFormat
+		if c.options.RoutesDirectly {
+			view.Membership, view.AppliedTerm = c.members.configuration.GetMembership(), c.applied.Position().Term
+		} else {
+			view.Parent, view.RouteEpoch = c.parent.Name, status.RouteEpoch
+		}
+	}
+	if view != c.view {
+		c.view = view
+		c.effects.SetView(view)
+	}
+}
+
+// HasVoterAsParent reports whether the subscriber may have children. The two levels exclude a lasting cycle.
+func (c *Core) HasVoterAsParent() bool {
+	return c.parent.Name != "" && c.parent.Distance != topology.GatewayInZone
+}
+
+// Parent returns the name of the member that supplies the log, or "".
+func (c *Core) Parent() string { return c.parent.Name }
+
+// Status returns the subscriber's status.
+func (c *Core) Status() *wire.ReplicaStatus {
+	position := c.applied.Position()
+	status := &wire.ReplicaStatus{
+		Name: c.options.Name, Role: wire.RoleGatewayOnly, CellId: c.identity.Genesis.GetCellId(),
+		Primary: c.view.Primary, Term: c.view.Term, CommitIndex: c.log.Last().Index,
+		AppliedIndex: position.Index, Revision: position.Revision, StateChecksum: position.Checksum,
+	}
+	switch {
+	case status.CellId == 0:
+		status.Role, status.Problem = wire.RoleUninitialized, "no voter of a cell has answered"
+	case c.parent.Name == "" || c.parent.IsSilent:
+		status.Problem = "no voter or relay that is current answers"
+	case c.load.isActive:
+		status.Role, status.Problem = wire.RoleRecovering, "the gateway is loading a snapshot"
+	case c.view.Primary == "":
+		status.Problem = "the parent " + c.parent.Name + " has no primary"
+	case c.view.Lagging:
+		status.Problem = "the gateway's state lags behind that of its parent " + c.parent.Name
+	}
+	status.Ready = status.Problem == ""
+	return status
+}

@@ -1,0 +1,134 @@
+package topology
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+func listMembers(gatewayCount, zoneCount int) (members []Member) {
+	for index := range 5 {
+		members = append(
+			members,
+			Member{Name: fmt.Sprint("v", index), Zone: fmt.Sprint(index % zoneCount), IsVoter: true},
+		)
+	}
+	for index := range gatewayCount {
+		members = append(members, Member{Name: fmt.Sprint("g", index), Zone: fmt.Sprint(index % zoneCount)})
+	}
+	return members
+}
+
+func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
+	for _, test := range []struct{ gatewayCount, zoneCount, expectedVoterChildCount int }{
+		{4, 1, 4}, {12, 1, 12}, {13, 1, 2}, {20, 1, 3}, {64, 1, 8}, {6, 3, 6}, {24, 3, 6},
+	} {
+		members, voterChildCount := listMembers(test.gatewayCount, test.zoneCount), 0
+		isVoterChild := map[string]bool{}
+		for _, gateway := range members[5:] {
+			if ListParents(gateway, members)[0].Distance == VoterInZone {
+				isVoterChild[gateway.Name] = true
+				voterChildCount++
+			}
+		}
+		require.Equal(t, test.expectedVoterChildCount, voterChildCount, "%+v", test)
+		for _, gateway := range members[5:] {
+			for _, candidate := range ListParents(gateway, members) {
+				isRelay := candidate.Distance == GatewayInZone
+				require.Equal(t, isRelay, isVoterChild[candidate.Name], "%s of %s", candidate.Name, gateway.Name)
+			}
+		}
+	}
+}
+
+// selectorFixture has the candidates a, b and c, whose statuses the test can change between two heartbeats.
+type selectorFixture struct {
+	Selector
+	now             time.Duration
+	index, sequence uint64
+	delayByName     map[string]uint64
+	changeCount     int
+	parent          Parent
+}
+
+const heartbeatInterval = 10 * time.Millisecond
+
+func newSelectorFixture() *selectorFixture {
+	f := &selectorFixture{index: 1000, delayByName: map[string]uint64{}}
+	f.Selector = Selector{SilenceTimeout: 6 * heartbeatInterval, MaxDelay: 3 * heartbeatInterval}
+	f.SetCandidates([]Candidate{{"a", VoterInZone}, {"b", VoterInZone}, {"c", VoterInOtherZone}, {"p", VoterInZone}})
+	f.run(time.Second)
+	f.changeCount = 0
+	return f
+}
+
+// run commits one entry in each heartbeat interval. A candidate with a delay has confirmed that many fewer.
+func (f *selectorFixture) run(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.now += heartbeatInterval {
+		f.index++
+		f.sequence++
+		f.VisitContacts(func(name string) {
+			confirmed := &peerwire.ConfirmedState{Index: f.index - f.delayByName[name]}
+			status := &peerwire.ParentStatus{
+				Sequence:        f.sequence,
+				AcceptsChildren: true,
+				Primary:         "p",
+				Confirmed:       confirmed,
+			}
+			f.RecordStatus(name, status, f.now)
+		})
+		previous := f.parent.Name
+		f.parent = f.Select(f.now, f.index)
+		if f.parent.Name != previous {
+			f.changeCount++
+		}
+	}
+}
+
+func (f *selectorFixture) listContacts() (names []string) {
+	f.VisitContacts(func(name string) { names = append(names, name) })
+	return names
+}
+
+func TestSubscriberContactsTwoCandidatesAndLeavesALateParentForGood(t *testing.T) {
+	f := newSelectorFixture()
+	require.Equal(t, []string{"a", "b"}, f.listContacts())
+	f.delayByName["a"] = 10
+	f.run(60 * time.Millisecond)
+	require.Equal(t, "b", f.parent.Name)
+	require.Equal(t, []string{"a", "b", "c"}, f.listContacts())
+	clear(f.delayByName)
+	f.run(time.Minute)
+	require.Equal(t, 1, f.changeCount)
+	require.Equal(t, []string{"a", "b"}, f.listContacts())
+}
+
+func TestSubscriberReturnsToItsZoneAfterARecovery(t *testing.T) {
+	f := newSelectorFixture()
+	f.delayByName["a"] = 10
+	f.run(100 * time.Millisecond)
+	f.delayByName["b"] = 10
+	f.run(100 * time.Millisecond)
+	require.Equal(t, "c", f.parent.Name)
+	clear(f.delayByName)
+	f.run(recoveryTime / 2)
+	require.Equal(t, "c", f.parent.Name)
+	f.run(recoveryTime)
+	require.Equal(t, "a", f.parent.Name)
+}
+
+func TestSlowBackupsMoveNoChildToThePrimaryAndCauseFewChanges(t *testing.T) {
+	f := newSelectorFixture()
+	for step := range 100 {
+		for index, name := range []string{"a", "b", "c"} {
+			f.delayByName[name] = uint64(50 + 10*((index+step)%3))
+		}
+		f.run(100 * time.Millisecond)
+		require.NotEqual(t, "p", f.parent.Name)
+	}
+	require.LessOrEqual(t, f.changeCount, 10)
+}

@@ -1,0 +1,104 @@
+// Package topology arranges the members of a cell in a tree, and chooses a subscriber's parent. It computes only on
+// the members and the statuses that it is given, and sends nothing.
+//
+// The tree has at most two levels below the voters. Each subscriber derives its candidates from the same list of
+// members, so no member assigns children, and two subscribers with different lists only choose worse parents.
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// maxVoterChildCount is the mean number of gateways that the voters of a zone serve without relays.
+	maxVoterChildCount = 3
+	// maxRelayChildCount is the mean number of children of a relay.
+	maxRelayChildCount = 7
+	// minRelayCount gives the children of a relay a second parent in their zone.
+	minRelayCount = 2
+)
+
+// Member is a voter or a gateway. Members without a zone label share the zone "".
+type Member struct {
+	Name, PeerAddress, Zone string
+	IsVoter                 bool
+}
+
+// Distance orders the members that a subscriber can use. A lower one is preferred.
+type Distance int
+
+// The distances. A gateway of the zone comes first, so that the log enters a zone once or twice.
+const (
+	GatewayInZone Distance = iota
+	VoterInZone
+	VoterInOtherZone
+)
+
+// Candidate is a member that can serve a subscriber.
+type Candidate struct {
+	Name     string
+	Distance Distance
+}
+
+// ListParents returns the candidates for the parent of the gateway self, the preferred first. members includes self
+// once that is registered.
+func ListParents(self Member, members []Member) []Candidate {
+	relays := listRelays(self.Zone, members)
+	if slices.Contains(relays, self.Name) {
+		relays = nil
+	}
+	return listCandidates(self, members, func(name string) bool { return slices.Contains(relays, name) })
+}
+
+// ListSnapshotSources returns the members that the gateway self asks for a snapshot, the preferred first.
+func ListSnapshotSources(self Member, members []Member) []Candidate {
+	return listCandidates(self, members, func(string) bool { return true })
+}
+
+// listRelays returns the gateways of zone that take the log from a voter and pass it to the others.
+func listRelays(zone string, members []Member) []string {
+	var gateways []string
+	voterCount := 0
+	for _, member := range members {
+		if member.Zone == zone && member.IsVoter {
+			voterCount++
+		} else if member.Zone == zone {
+			gateways = append(gateways, member.Name)
+		}
+	}
+	backupCount := voterCount - 1 // Any of them can be the primary.
+	if len(gateways) <= max(maxVoterChildCount*backupCount, minRelayCount) {
+		return nil
+	}
+	slices.SortFunc(gateways, newHashOrder(zone))
+	return gateways[:max(minRelayCount, (len(gateways)+maxRelayChildCount)/(1+maxRelayChildCount))]
+}
+
+func listCandidates(self Member, members []Member, isEligibleGateway func(name string) bool) (candidates []Candidate) {
+	for _, member := range members {
+		switch isInZone := member.Zone == self.Zone; {
+		case member.Name == self.Name:
+		case member.IsVoter && isInZone:
+			candidates = append(candidates, Candidate{member.Name, VoterInZone})
+		case member.IsVoter:
+			candidates = append(candidates, Candidate{member.Name, VoterInOtherZone})
+		case isInZone && isEligibleGateway(member.Name):
+			candidates = append(candidates, Candidate{member.Name, GatewayInZone})
+		}
+	}
+	compareNames := newHashOrder(self.Name)
+	slices.SortFunc(candidates, func(a, b Candidate) int {
+		return cmp.Or(cmp.Compare(a.Distance, b.Distance), compareNames(a.Name, b.Name))
+	})
+	return candidates
+}
+
+// newHashOrder returns the rendezvous order of names for key, in which a new member displaces at most one other.
+func newHashOrder(key string) func(a, b string) int {
+	return func(a, b string) int {
+		return cmp.Compare(xxhash.Sum64String(key+"/"+a), xxhash.Sum64String(key+"/"+b))
+	}
+}

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/core/topology"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+const stateRelayAsParent = "a gateway was the parent of another"
+
+// addGateways starts count subscribers on empty disks, named g0, g1 and so on, and returns them.
+func (s *simulation) addGateways(count int) []*host {
+	for range count {
+		added := s.newHost(fmt.Sprint("g", len(s.gateways)), len(s.gateways))
+		added.isGateway, s.gateways = true, append(s.gateways, added)
+	}
+	for _, h := range s.gateways {
+		h.setDirectory(s.listAllHosts())
+	}
+	added := s.gateways[len(s.gateways)-count:]
+	for _, h := range added {
+		h.start()
+	}
+	return added
+}
+
+func (h *host) getZoneName() string { return fmt.Sprint("zone", h.link.zone) }
+
+// setDirectory tells a running gateway that the cell consists of listed.
+func (h *host) setDirectory(listed []*host) {
+	var directory []topology.Member
+	for _, other := range listed {
+		directory = append(directory, topology.Member{
+			Name: other.name, PeerAddress: other.name + ":7601", Zone: other.getZoneName(), IsVoter: !other.isGateway,
+		})
+	}
+	if e := h.getEngine(); e != nil {
+		e.postToSubscriber(func() { e.subscriber.SetDirectory(directory) })
+	}
+}
+
+// findParent returns nil unless h is a running gateway with a parent.
+func (h *host) findParent() *host {
+	if e := h.getEngine(); e != nil && e.subscriber != nil && e.subscriber.Parent() != "" {
+		return h.simulation.findHost(e.subscriber.Parent())
+	}
+	return nil
+}
+
+// checkGatewayRecovery is checkRecovery for a gateway. That can be ready and still need a snapshot, during which it
+// refuses requests. It also stores a new configuration only with the first entry after it has learned of it.
+func (s *simulation) checkGatewayRecovery(h *host) {
+	var write, read *operation
+	s.waitUntil("every gateway serves requests and applies the whole log", func() bool {
+		if !h.isReady() || write != nil && (write.outcome == clientcore.Pending || read.outcome == clientcore.Pending) {
+			return false
+		}
+		position, expected := h.getEngine().machine.Position(), s.log.reference.Position()
+		if write != nil && write.outcome == clientcore.Succeeded && read.response.GetRevision() != 0 &&
+			bytes.Equal(position.Metadata, expected.Metadata) {
+			return position.Index == expected.Index
+		}
+		write, read = s.sendOnce(h, s.newPutRequest(filePaths[0])), s.sendOnce(h, newGetRequest(filePaths[0]))
+		return false
+	})
+	s.log.checkDigest(h.getEngine())
+}
+
+// checkTree requires, of a cell without faults, a tree with two levels in which the primary is a parent only if it is
+// the only voter.
+func (s *simulation) checkTree() {
+	s.waitUntil("the tree has two levels below the backups", func() bool {
+		return !slices.ContainsFunc(s.gateways, func(h *host) bool {
+			parent := h.findParent()
+			if parent != nil && parent.isGateway {
+				s.countState(stateRelayAsParent)
+				parent = parent.findParent()
+			}
+			voters := slices.DeleteFunc(slices.Clone(s.log.getMembership().Members), (*peerwire.Member).GetGatewayOnly)
+			return parent == nil || parent.isGateway || parent == s.findPrimary() && len(voters) > 1
+		})
+	})
+}
+
+// listTreeFaults returns the faults that apply only to a cell with gateways.
+func listTreeFaults() []fault {
+	return []fault{
+		{"kill of a parent", func(in *injector, _ *host) bool { return in.injectIntoParent((*injector).killProcess) }},
+		{
+			"pause of a parent",
+			func(in *injector, _ *host) bool { return in.injectIntoParent((*injector).pauseProcess) },
+		},
+		{"partition of a subtree", (*injector).partitionSubtree},
+		{"one kind of a subscriber's messages blocked", (*injector).blockTreeMessageKind},
+		{"equal divergence of gateways", (*injector).divergeGateways},
+		{"incomplete directory", (*injector).shortenDirectory},
+		{"slow member", (*injector).slowProcessor},
+		{"quick restart of a gateway", (*injector).restartGateway},
+	}
+}
+
+func (in *injector) drawGateway() *host {
+	return drawElement(in.simulation.random, in.simulation.gateways...)
+}
+
+func (in *injector) injectIntoParent(inject func(*injector, *host) bool) bool {
+	parent := in.drawGateway().findParent()
+	return parent != nil && inject(in, parent)
+}
+
+// partitionSubtree cuts off a parent together with its children.
+func (in *injector) partitionSubtree(*host) bool {
+	parent := in.drawGateway().findParent()
+	if parent == nil {
+		return false
+	}
+	children := slices.DeleteFunc(slices.Clone(in.simulation.gateways), func(h *host) bool {
+		return h.findParent() != parent
+	})
+	return in.addLinkRule(newPartition(append(children, parent)...))
+}
+
+func (in *injector) blockTreeMessageKind(target *host) bool {
+	isBlocked := drawElement(in.simulation.random,
+		func(m *peerwire.PeerMessage) bool { return m.Subscription != nil },
+		func(m *peerwire.PeerMessage) bool { return m.ParentStatus != nil },
+		func(m *peerwire.PeerMessage) bool { return m.LogPage != nil },
+		func(m *peerwire.PeerMessage) bool { return m.IsForParent },
+		func(m *peerwire.PeerMessage) bool { return m.ChecksumReport != nil },
+	)
+	receivers := in.drawGroup(target, 0.6)
+	return in.addLinkRule(&linkRule{matches: func(_, to *host, message *peerwire.PeerMessage) bool {
+		return isBlocked(message) && slices.Contains(receivers, to)
+	}})
+}
+
+func (in *injector) divergeGateways(*host) bool {
+	for _, h := range in.simulation.gateways {
+		if in.simulation.drawBool(0.7) {
+			in.divergeState(h)
+		}
+	}
+	return true
+}
+
+// shortenDirectory makes gateways disagree on which of them are relays.
+func (in *injector) shortenDirectory(*host) bool {
+	s := in.simulation
+	for _, h := range s.gateways {
+		h.setDirectory(slices.DeleteFunc(s.listAllHosts(), func(*host) bool { return s.drawBool(0.3) }))
+		in.scheduleRepair(func() { h.setDirectory(s.listAllHosts()) })
+	}
+	return true
+}
+
+// slowProcessor makes each round of target take milliseconds.
+func (in *injector) slowProcessor(target *host) bool {
+	target.cpu.coreCount = drawElement(in.simulation.random, 0.002, 0.01, 0.05)
+	in.scheduleRepair(func() { target.cpu.coreCount = 0 })
+	return true
+}
+
+// restartGateway lets the answers to one process reach the next.
+func (in *injector) restartGateway(*host) bool {
+	target := in.drawGateway()
+	target.kill()
+	target.start()
+	return true
+}

@@ -1,0 +1,87 @@
+# Gateways subscribe to the log through a tree
+
+**Problem.** A gateway-only member was a Raft learner. The primary sent each one every entry, a heartbeat every 5 ms and its
+checksums, and answered its requests for read indexes. At ten times the reference rates with ten gateways, the primary sent
+246 MB a second from its consensus goroutine, and the drill did not finish under kills.
+
+**Decision.** A gateway is a *subscriber* outside the Raft configuration. It takes the committed entries from a *parent*: a backup,
+or a *relay*, which is a gateway whose parent is a voter. Its commands and read-index requests go up the same edges.
+
+## The parts
+
+| Package | Job |
+|---|---|
+| `logstream` | The retained log and the parent's side of a subscription. Voters and relays run the same code |
+| `topology` | The candidates of each gateway, and the choice among them |
+| `subscriber` | The child's side: the stream, the comparison of checksums, snapshots |
+| `router` | Forwards a child's commands without decoding them, and treats its read-index request as one more read |
+
+## Choices
+
+**A subscription is soft state.** The child repeats it every 100 ms, and the parent forgets a child after 1 s. A parent therefore
+stores nothing, and a restart of either side needs no handshake. The parent keys a child by its name and a random nonce, so a clone
+disturbs nobody.
+
+**Statuses and entries are separate messages.** The first sketch had one. A 1 MiB entry on a slow link would then have delayed the
+heartbeat past the silence timeout, and the child would have moved to its second parent and asked for the same entry again, without
+end. Statuses use the control lane.
+
+**A parent is judged only against the second parent.** A child leaves a parent that is silent, or that is 30 ms behind another
+backup, or that lacks a primary for 30 ms while another has one. A silent primary therefore moves no child. The primary's own progress
+is no reference, because under overload every backup is behind it, and all children would move onto it. A candidate that has failed
+must work for 1 s before it replaces a parent that is only late, which limits a child to one change a second.
+
+**There is no penalty timer for dead candidates.** A child contacts its candidates in order, up to the second healthy one. A dead
+candidate costs one message in 100 ms, and its return is noticed at once.
+
+**A read index carries a checksum, and not only a term.** A cold start from old disks can reuse the term of the entries that it has
+lost. `model/tree_history.pml` finds that case after 26 states. The checksum costs no time: the backup answers once its own state is
+confirmed at the index, and the child has to wait for that confirmation anyway. A relay passes the answer and the confirmed
+checksums on without waiting for its own state.
+
+**Every subscriber writes an unsynced log.** The alternative was a log only on relays, and a spool only during a snapshot. With one
+log, the subscriber's applier is one more reader of it, so a restart, a slow applier and a snapshot of several minutes need no
+modes. The cost is the write bandwidth on every gateway, which has not been measured on real disks.
+
+**A snapshot needs no confirmation by its sender.** The receiver publishes it only when a voter's checksum matches at that index or
+later. Any current gateway can therefore be the source, and a failover does not concern the transfer.
+
+**The configuration travels beside the entries.** A voter derives it while it delivers entries, and its log does not hold the
+result. A subscriber stores the latest one with the first entry that it applies afterwards. It is not part of the checksum.
+
+## Through the parent, or directly to the primary
+
+Both are built; `subscriber.Options.RoutesDirectly` selects the second. These are simulated values: five voters in three zones, 1 ms
+between machines and 1.5 ms between zones, and 12,500 operations a second. The primary's traffic counts both directions. The
+simulator charges no time for sending, so it understates what the frames cost the learners and the direct route.
+
+```sh
+go test ./internal/testing/sim -run xxx -bench TreeDesigns -benchtime 1x
+```
+
+| Design | Gateways | Primary's kB/s | Primary's frames/s | p99, ms | p99 with a kill every 3 s, ms |
+|---|---|---|---|---|---|
+| Learners | 4 | 2,525 | 11,706 | 15.0 | 15.5 |
+| Learners | 24 | 8,370 | 37,921 | 15.0 | 77.6 |
+| Entries through the tree, requests directly | 4 | 1,543 | 9,191 | 16.1 | 16.5 |
+| The same | 24 | 2,187 | 18,545 | 17.2 | 17.5 |
+| Everything through the tree | 4 | 1,458 | 7,209 | 18.3 | 19.3 |
+| The same | 24 | 1,495 | 7,037 | 21.4 | 21.9 |
+
+Only the last design keeps the primary's work constant, and it costs 4 ms with relays. About half of that is the parents' wait for
+their next poll, which is what merges the children's frames. With one parent's processor slowed to 60 ms a round, the p99 was 22.0 ms
+half a second later.
+
+**Entries before their commit** are not built. The commit notice would have to travel the same hops as a committed entry does now,
+so an earlier copy saves only the time to transmit its bytes, and it would need truncation on every gateway.
+
+## What the simulation found
+
+Random seeds with gateways found these bugs in the first version. Each left a gateway waiting forever, and none gave a wrong answer.
+
+- A child accepted a late page of an abandoned stream, while the parent restarted the stream at the older index and then
+  truncated that entry. The parent now follows the child's reported index forward.
+- A child took the configuration of a removed voter, and so forgot the current ones. It now ignores an older membership.
+
+Without the route epoch, a command that is lost above the parent waits 2.5 s for the lane's timeout instead of about 10 ms. Eight
+deliberate defects cover the safety rules and the delays, and the simulation catches each.
