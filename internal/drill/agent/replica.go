@@ -36,6 +36,8 @@ type replica struct {
 	proxy     *child
 	packets   packetCounter
 	disk      slowdisk.Disk
+	// stoppedTime is the duration of the stalls of a slowdown since the previous sample.
+	stoppedTime atomic.Int64
 	// process is the latest process, or nil before the first start.
 	process atomic.Pointer[replicaProcess]
 

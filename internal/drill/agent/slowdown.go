@@ -55,10 +55,12 @@ func (r *replica) stallPeriodically(ctx context.Context, runningTime, stalledTim
 		if process == nil {
 			continue
 		}
+		start := clock.Now()
 		// A signal to a child cannot fail, and the end of ctx only shortens the stall.
 		_ = errors.Join(
 			process.signalUnlessPaused(syscall.SIGSTOP), clock.Sleep(ctx, stalledTime),
 			process.signalUnlessPaused(syscall.SIGCONT))
+		r.stoppedTime.Add(int64(clock.Now() - start))
 	}
 }
 

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"time"
+
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/sampler"
@@ -10,10 +12,11 @@ func (r *run) listRunningProcesses() (processes []sampler.Process) {
 	for _, replica := range r.listReplicas() {
 		if process := replica.process.Load(); process != nil && !process.HasExited() {
 			processes = append(processes, sampler.Process{
-				Name:      replica.listen.Name,
-				ID:        process.ID(),
-				DiskLimit: replica.takeDiskLimitUsage(),
-				LinkLimit: r.takeLinkLimitUsage(),
+				Name:        replica.listen.Name,
+				ID:          process.ID(),
+				DiskLimit:   replica.takeDiskLimitUsage(),
+				LinkLimit:   r.takeLinkLimitUsage(),
+				StoppedTime: time.Duration(replica.stoppedTime.Swap(0)),
 			})
 		}
 	}

@@ -30,6 +30,8 @@ const (
 	DiskWrittenBytes
 	// MemoryStallTime is the time for which at least one thread waited for memory.
 	MemoryStallTime
+	// StoppedTime is the time for which the step slownode stopped a process.
+	StoppedTime
 	counterLimit
 )
 

@@ -77,7 +77,13 @@ func TestNamesFirstSaturatedResource(t *testing.T) {
 			setUsage(&machines[1].UsageSeries, 2, 6, stolenUsage)
 		},
 		"cpu of c, for 3 s from 7 s: 0.30 of 4 cores busy, 2.00 threads waiting": func(machines []history.Machine) {
+			setUsage(&machines[2].UsageSeries, 7, 10, waitingUsage)
 			setUsage(&machines[2].Processes[0], 7, 10, waitingUsage)
+		},
+		"cpu of c, for 3 s from 7 s: 0.00 of 4 cores busy, 0.00 threads waiting for a core, stopped for 70%": func(
+			machines []history.Machine,
+		) {
+			setUsage(&machines[2].Processes[0], 7, 10, history.Counters{history.StoppedTime: 700})
 		},
 		"link of c, for 5 s from 5 s: 10000 packets/s and 0 MB/s sent, 200 ms in": func(machines []history.Machine) {
 			setUsage(&machines[0].UsageSeries, 4, 10, lossyUsage) // a symptom, within one sample of its cause

@@ -15,6 +15,7 @@ type Usage struct {
 	StealCores               float64 `json:"steal_cores"`
 	IdleCores                float64 `json:"idle_cores"`
 	WaitingCores             float64 `json:"waiting_cores"`
+	StoppedPercent           float64 `json:"stopped_percent"`
 	ReceivedBytesPerSecond   float64 `json:"received_bytes_per_second"`
 	SentBytesPerSecond       float64 `json:"sent_bytes_per_second"`
 	ReceivedPacketsPerSecond float64 `json:"received_packets_per_second"`
@@ -33,7 +34,7 @@ func (u *Usage) listFields() []*float64 {
 		&u.UserCores, &u.KernelCores, &u.StealCores, &u.IdleCores, &u.WaitingCores, &u.ReceivedBytesPerSecond,
 		&u.SentBytesPerSecond, &u.ReceivedPacketsPerSecond, &u.SentPacketsPerSecond, &u.DropsPerSecond,
 		&u.RetransmissionsPerSecond, &u.SendQueueMs, &u.DiskBusyPercent, &u.DiskOperationMs, &u.DiskBytesPerSecond,
-		&u.MemoryStallPercent,
+		&u.MemoryStallPercent, &u.StoppedPercent,
 	}
 }
 
@@ -80,7 +81,7 @@ func measureUsage(series *history.UsageSeries, spans spanList) Usage {
 	return Usage{
 		UserCores: getShare(history.UserTime), KernelCores: getShare(history.KernelTime),
 		StealCores: getShare(history.StealTime), IdleCores: getShare(history.IdleTime),
-		WaitingCores:           getShare(history.CoreWaitTime),
+		WaitingCores: getShare(history.CoreWaitTime), StoppedPercent: getPercent(history.StoppedTime),
 		ReceivedBytesPerSecond: getRate(history.ReceivedBytes), SentBytesPerSecond: getRate(history.SentBytes),
 		ReceivedPacketsPerSecond: getRate(history.ReceivedPackets), SentPacketsPerSecond: getRate(history.SentPackets),
 		DropsPerSecond: getRate(history.DroppedPackets), RetransmissionsPerSecond: getRate(history.Retransmissions),

@@ -26,6 +26,8 @@ type Process struct {
 	// DiskLimit and LinkLimit are the effects of the drill's limits since the previous sample, which the kernel
 	// does not count. The link is that of the machine.
 	DiskLimit, LinkLimit history.Counters
+	// StoppedTime is the time for which the drill has stalled the process since then.
+	StoppedTime time.Duration
 }
 
 // Sampler samples in the background from Start to Stop.
@@ -82,6 +84,7 @@ func (s *Sampler) takeSample() {
 		series := s.getProcessSeries(process, now)
 		used := s.measureProcess(process.ID)
 		used.Add(process.DiskLimit)
+		used[history.StoppedTime] = process.StoppedTime.Milliseconds()
 		total.Add(process.LinkLimit)
 		series.Samples[len(series.Samples)-1].Counters.Add(used)
 		total[history.CoreWaitTime] += used[history.CoreWaitTime]
