@@ -100,6 +100,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	}
 
+	for member, sentBytes := range c.server.mesh.ListSentBytes() {
+		sink.add(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to the member, snapshots included.",
+			float64(sentBytes), prometheus.Labels{"member": member})
+	}
 	c.server.collectDiskMetrics(sink)
 
 	load := c.server.service.Statistics()

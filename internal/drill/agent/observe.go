@@ -78,6 +78,7 @@ func (r *replica) sampleResources(ctx context.Context) history.ResourceSample {
 		defer cancel()
 		usage, _ := admin.ReadUsage(ctx)
 		sample.Goroutines, sample.HeapBytes, sample.StoredBytes = usage.GoroutineCount, usage.HeapBytes, usage.StoredBytes
+		sample.SentBytesByPeer = usage.SentBytesByPeer
 	}
 	return sample
 }

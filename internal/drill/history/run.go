@@ -210,6 +210,8 @@ type ResourceSample struct {
 	// The TCP segments since an arbitrary time, which is the same for all samples of a process.
 	ReceivedPackets uint64 `json:"received_packets,omitempty"`
 	SentPackets     uint64 `json:"sent_packets,omitempty"`
+	// SentBytesByPeer counts from the start of the process.
+	SentBytesByPeer map[string]uint64 `json:"sent_bytes_by_peer,omitempty"`
 }
 
 // ReplicaState is a replica's status after the audit. The runner records one for each replica that

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -117,7 +118,23 @@ func (a *admin) ReadUsage(ctx context.Context) (system.Usage, error) {
 	goroutineCount, goroutineError := parseGauge(metrics.Bytes(), "go_goroutines")
 	heapBytes, heapError := parseGauge(metrics.Bytes(), "go_gc_heap_live_bytes")
 	storedBytes, storedError := parseGauge(metrics.Bytes(), "lockcell_stored_bytes")
-	return system.Usage{GoroutineCount: goroutineCount, HeapBytes: heapBytes, StoredBytes: storedBytes}, errors.Join(goroutineError, heapError, storedError)
+	return system.Usage{
+		GoroutineCount: goroutineCount, HeapBytes: heapBytes, StoredBytes: storedBytes,
+		SentBytesByPeer: parseSentBytes(metrics.String()),
+	}, errors.Join(goroutineError, heapError, storedError)
+}
+
+var sentBytesPattern = regexp.MustCompile(`lockcell_peer_sent_bytes_total\{member="([^"]+)"\} (\S+)`)
+
+func parseSentBytes(metrics string) map[string]uint64 {
+	bytesByPeer := map[string]uint64{}
+	for _, match := range sentBytesPattern.FindAllStringSubmatch(metrics, -1) {
+		value, err := strconv.ParseFloat(match[2], 64)
+		if err == nil {
+			bytesByPeer[match[1]] = uint64(value)
+		}
+	}
+	return bytesByPeer
 }
 
 func parseGauge(metrics []byte, name string) (uint64, error) {

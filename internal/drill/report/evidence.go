@@ -88,6 +88,8 @@ func (t metricTable) markPhase(prefix string, phase *Phase) {
 	for class, split := range phase.LatencyBreakdownMs {
 		t.markUnknown(split.Count == 0, "no "+class+" operation was sampled", prefix+"latency_breakdown_ms."+class)
 	}
+	t.markUnknown(len(phase.ZoneTraffic.Links) == 0, "no traffic between members with zones was measured",
+		prefix+"zone_traffic")
 	t.markUnknown(phase.Shards.PlannedMoveMs.Count == 0, "no planned move of a shard was measured", prefix+"shards.planned_move_ms")
 	t.markUnknown(phase.Shards.CrashMoveMs.Count == 0, "no owner of a shard crashed", prefix+"shards.crash_move_ms")
 	t.markUnknown(phase.Shards.FirstOwnerMs.Count == 0, "no shard was added", prefix+"shards.first_owner_ms")

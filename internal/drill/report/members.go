@@ -25,6 +25,10 @@ type MemberUsage struct {
 	PeakDescriptors          uint64  `json:"peak_descriptors"`
 	// LatencyMs is that of the operations whose client had selected this member.
 	LatencyMs Quantiles `json:"latency_ms"`
+	// PeerBytesPerSecond is what it sent to all other members, as a mean over the whole phase.
+	PeerBytesPerSecond float64 `json:"peer_bytes_per_second"`
+
+	rateByPeer map[string]float64
 }
 
 func summarizeMembers(run *history.Run, spans spanList, latencyByMember histogramTable) []MemberUsage {
@@ -48,6 +52,10 @@ func summarizeMembers(run *history.Run, spans spanList, latencyByMember histogra
 			usage.LatencyMs = latency.computeQuantiles()
 		}
 		usage.setPacketRates(samples, spans)
+		usage.rateByPeer = measurePeerRates(run, samples, spans)
+		for _, rate := range usage.rateByPeer {
+			usage.PeerBytesPerSecond += math.Round(rate)
+		}
 		for _, sample := range samples {
 			if spans.contains(sample.Time) {
 				usage.PeakResidentBytes = max(usage.PeakResidentBytes, float64(sample.ResidentBytes))
@@ -113,12 +121,15 @@ func formatMeasurement(value float64) string {
 func (r *Report) writeMemberTable(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	fmt.Fprintln(table,
-		"member\tprimary\tCPU cores\tpackets in/s\tpackets out/s\tpeak MB\tpeak descriptors\tclients' p50\tp99")
+		"member\tprimary\tCPU cores\tpackets in/s\tpackets out/s\tpeak MB\tpeak descriptors\tclients' p50\tp99"+
+			"\tMB/s to members")
 	for _, member := range r.Members {
-		fmt.Fprintf(table, "%s\t%.0f%%\t%.2f\t%s\t%s\t%s\t%s\t%s\t%s\n", member.Name, member.PrimaryPercent, member.CPUCores,
+		fmt.Fprintf(table, "%s\t%.0f%%\t%.2f\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			member.Name, member.PrimaryPercent, member.CPUCores,
 			formatMeasurement(member.ReceivedPacketsPerSecond), formatMeasurement(member.SentPacketsPerSecond),
 			formatMeasurement(member.PeakResidentBytes/1e6), formatMeasurement(float64(member.PeakDescriptors)),
-			formatMeasurement(member.LatencyMs.P50), formatMeasurement(member.LatencyMs.P99))
+			formatMeasurement(member.LatencyMs.P50), formatMeasurement(member.LatencyMs.P99),
+			formatMeasurement(member.PeerBytesPerSecond/1e6))
 	}
 	fmt.Fprintln(table)
 	_ = table.Flush() // like the other writes of the summary, it has nowhere to report a failure

@@ -90,6 +90,7 @@ func (m *meter) Visit(fileIndex, _ int, record *history.Record) {
 	}
 	operation := m.measureRecord(record)
 	operation.isBystander = m.run.Files[fileIndex].IsBystander
+	operation.workerZone, operation.memberZone = m.run.Files[fileIndex].Zone, m.run.ZoneByMember[operation.member]
 	for _, phase := range m.phases {
 		phase.add(&operation)
 	}

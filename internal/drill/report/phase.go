@@ -47,14 +47,15 @@ func groupTimers(run *history.Run) map[string]spanList {
 
 // measurement is one timed operation.
 type measurement struct {
-	class               history.Class
-	outcome             history.Outcome
-	isHealthy           bool
-	isBystander         bool
-	member              string // empty if unknown
-	intended, completed time.Duration
-	breakdown           *history.Breakdown // nil unless sampled
-	latency, lag        time.Duration
+	class                  history.Class
+	outcome                history.Outcome
+	isHealthy              bool
+	isBystander            bool
+	workerZone, memberZone string
+	member                 string // empty if unknown
+	intended, completed    time.Duration
+	breakdown              *history.Breakdown // nil unless sampled
+	latency, lag           time.Duration
 }
 
 // phaseMeter accumulates one Phase. An operation counts toward the latency of the phase in which it
@@ -68,6 +69,7 @@ type phaseMeter struct {
 	lag                            histogram
 	bystanderLatency, bystanderLag histogram
 	breakdownByClass               [history.ClassLimit]breakdownHistogram
+	zones                          zoneMeter
 	latencyByMember                histogramTable
 }
 
@@ -102,6 +104,7 @@ func (p *phaseMeter) add(m *measurement) {
 	}
 	p.latencyByClass[m.class].add(m.latency)
 	p.lag.add(m.lag)
+	p.zones.add(m.workerZone, m.memberZone)
 	if m.breakdown != nil && m.outcome == history.OutcomeCompleted {
 		p.breakdownByClass[m.class].add(m.breakdown)
 	}
@@ -120,6 +123,7 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	p.operations.Unfinished += other.operations.Unfinished
 	p.operations.Excluded += other.operations.Excluded
 	p.mainCompletedCount += other.mainCompletedCount
+	p.zones.merge(other.zones)
 	p.lag.Merge(other.lag.Histogram)
 	p.bystanderLatency.Merge(other.bystanderLatency.Histogram)
 	p.bystanderLag.Merge(other.bystanderLag.Histogram)
@@ -157,5 +161,6 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	phase.MainThroughputPerSecond = computeRate(float64(p.mainCompletedCount), duration)
 	phase.CellCPUCores = computeRate(measureCPUSeconds(run, sortSamples(run), p.spans), duration)
 	phase.Members = summarizeMembers(run, p.spans, p.latencyByMember)
+	phase.ZoneTraffic = p.zones.summarize(run, phase.Members)
 	return phase
 }

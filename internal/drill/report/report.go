@@ -94,6 +94,7 @@ type Phase struct {
 	Bystander                  BystanderSummary            `json:"bystander"`
 	CellCPUCores               float64                     `json:"cell_cpu_cores"`
 	Members                    []MemberUsage               `json:"members"`
+	ZoneTraffic                ZoneTraffic                 `json:"zone_traffic"`
 	Shards                     ShardSummary                `json:"shards"`
 }
 

@@ -198,7 +198,7 @@ func TestMeasuresEachMember(t *testing.T) {
 		{Name: "b", PrimaryPercent: 48},
 		{Name: "g", IsGatewayOnly: true, CPUCores: 0.25, ReceivedPacketsPerSecond: 300, SentPacketsPerSecond: 200, PeakResidentBytes: 5e6},
 	}, r.Members)
-	require.Regexp(t, `\ng +0% +0.25 +300 +200 +5 +- +- +-\n`, formatSummary(r))
+	require.Regexp(t, `\ng +0% +0.25 +300 +200 +5 +- +- +- +-\n`, formatSummary(r))
 }
 
 func TestListsFaultsOfWorkersAndReplicas(t *testing.T) {

@@ -77,9 +77,20 @@ func summarizeGauge(samples []history.ResourceSample, warmupEnd time.Duration, g
 	return gauge
 }
 
-// measureCPUSeconds returns the CPU time that the sorted samples show during spans. It assumes a constant rate
-// between two samples of a process, and between its start and its first sample.
+// measureCPUSeconds returns the CPU time that the sorted samples show during spans.
 func measureCPUSeconds(run *history.Run, samples []history.ResourceSample, spans spanList) (seconds float64) {
+	visitSampleIntervals(run, samples, spans, func(previous, sample *history.ResourceSample, share float64) {
+		seconds += (sample.CPU - previous.CPU).Seconds() * share
+	})
+	return seconds
+}
+
+// visitSampleIntervals visits each of the sorted samples with the previous one of its process, and the share of the
+// time between them that spans cover. An empty sample at the start of a process precedes its first one.
+func visitSampleIntervals(
+	run *history.Run, samples []history.ResourceSample, spans spanList,
+	visit func(previous, sample *history.ResourceSample, share float64),
+) {
 	previousByReplica := map[string]history.ResourceSample{}
 	for _, sample := range samples {
 		previous, found := previousByReplica[sample.Replica]
@@ -88,10 +99,9 @@ func measureCPUSeconds(run *history.Run, samples []history.ResourceSample, spans
 			previous = history.ResourceSample{Time: findProcessStart(run, &sample)}
 		}
 		if overlap := spans.measureOverlap(span{previous.Time, sample.Time}); overlap > 0 {
-			seconds += (sample.CPU - previous.CPU).Seconds() * float64(overlap) / float64(sample.Time-previous.Time)
+			visit(&previous, &sample, float64(overlap)/float64(sample.Time-previous.Time))
 		}
 	}
-	return seconds
 }
 
 func findProcessStart(run *history.Run, sample *history.ResourceSample) time.Duration {

@@ -36,6 +36,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.writeMemberTable(output)
 	}
 	r.writeFigures(output)
+	r.ZoneTraffic.writeLine(output)
 	r.writeLimits(output)
 	r.writeFailures(output)
 	fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(string(r.Verdict)), r.ExplainVerdict())

@@ -60,6 +60,8 @@ type Usage struct {
 	HeapBytes uint64
 	// StoredBytes counts against the storage quota.
 	StoredBytes uint64
+	// SentBytesByPeer has what the process has sent to each other member. It is empty if the replica does not say.
+	SentBytesByPeer map[string]uint64
 }
 
 // ProfilingAdmin is an Admin of a Go process.

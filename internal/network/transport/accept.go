@@ -89,7 +89,7 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	}
 	if preamble.Channel == ChannelStream {
 		_ = raw.SetDeadline(time.Time{}) // The first read reports a closed connection.
-		m.config.Handler.HandleStream(preamble.From, socket.Conn())
+		m.config.Handler.HandleStream(preamble.From, countedStream{socket.Conn(), &m.sentBytes, preamble.From})
 		return raw.Close()
 	}
 	if preamble.Channel == ChannelIdentification {

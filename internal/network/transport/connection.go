@@ -60,6 +60,7 @@ func (c *connection) flush(now time.Time) {
 
 func (c *connection) appendFrame(fragments Fragments, sizeBytes int, now time.Time) {
 	frame := c.socket.AppendFrame(peerHeaderBytes + sizeBytes)
+	c.link.mesh.sentBytes.add(c.peer.name, framing.HeaderBytes+len(frame))
 	binary.BigEndian.PutUint32(frame, uint32(c.receivedCount))
 	binary.BigEndian.PutUint32(frame[4:], uint32(min(now.Sub(c.receivedAt).Microseconds(), math.MaxUint32)))
 	body := frame[peerHeaderBytes:]

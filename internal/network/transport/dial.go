@@ -90,7 +90,7 @@ func (m *Mesh) DialStream(ctx context.Context, peer, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return socket.Conn(), nil
+	return countedStream{socket.Conn(), &m.sentBytes, peer}, nil
 }
 
 // dialPeer returns a connection that the peer has accepted.

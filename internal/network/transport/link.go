@@ -120,5 +120,8 @@ func (l *link) runTick(mayRetryDial bool) {
 	if !l.isKnown() {
 		l.cancelDials()
 		delete(l.mesh.linkByEndpoint, l.endpoint)
+		if l.mesh.linkByName[l.name] == nil {
+			l.mesh.sentBytes.counterByPeer.Delete(l.name)
+		}
 	}
 }

@@ -75,8 +75,8 @@ type MeshConfig struct {
 // Mesh connects a replica to each peer by one two-way connection, which either side dials at its first
 // message. Delivery is at most once.
 //
-// One goroutine, the loop, repeats Wait, Send and Flush. Only Wake and DialStream are safe for concurrent use.
-// Dials and handshakes run on goroutines of their own. See journal/peer-connections.md.
+// One goroutine, the loop, repeats Wait, Send and Flush. Only Wake, DialStream and ListSentBytes are safe for
+// concurrent use. Dials and handshakes run on goroutines of their own. See journal/peer-connections.md.
 type Mesh struct {
 	config   MeshConfig
 	ctx      context.Context
@@ -96,6 +96,8 @@ type Mesh struct {
 	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
 	processIDByEndpoint sync.Map
 	latestRefusal       atomic.Pointer[releaseRefusal]
+
+	sentBytes sentByteTable
 
 	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
