@@ -72,7 +72,7 @@ func summarizeRunPhase(run *history.Run, parts []machinePhase, matches []ruleMat
 	body := spanList{{start, start + time.Duration(bodyMs*float64(time.Millisecond))}}
 	phase.MemberMachineUsage, _ = combineUsage(selectMachines(run, hasMembers), body)
 	phase.WorkerMachineUsage, _ = combineUsage(selectMachines(run, hasOnlyWorkers), body)
-	if saturations := selectSaturations(matches, span{start, last.End}); len(saturations) > 0 {
+	if saturations := selectSaturations(run, matches, span{start, last.End}); len(saturations) > 0 {
 		phase.FirstSaturation = new(saturations[0].summarize(run))
 	}
 	return phase

@@ -14,8 +14,8 @@ const (
 	minSaturationDuration = 1500 * time.Millisecond
 	// simultaneityTolerance is one sample, within which the order of two saturations is unknown.
 	simultaneityTolerance = time.Second
-	maxListedSaturations  = 20
-	maxGeneratorLagMs     = 10
+	// maxListedSaturations applies to the generator and to the members separately.
+	maxListedSaturations = 10
 )
 
 // Resource is a kind of resource that can be saturated.
@@ -35,6 +35,8 @@ type Saturation struct {
 	Machine  string   `json:"machine"`
 	// Process is empty for a resource of the whole machine.
 	Process string `json:"process,omitempty"`
+	// IsOfGenerator marks a resource that no member uses.
+	IsOfGenerator bool `json:"of_generator"`
 	// Location names both for a reader.
 	Location string `json:"location"`
 	// DurationMs is the sum of all saturated intervals, and Evidence gives the means over them.
@@ -53,87 +55,6 @@ func (s Saturation) Describe() string {
 type SaturationSummary struct {
 	Count     int          `json:"count"`
 	Resources []Saturation `json:"resources"`
-}
-
-// GeneratorLimit says whether the run measured the load generator instead of the cell.
-type GeneratorLimit struct {
-	IsLimit             bool     `json:"is_limit"`
-	StarvedMachineCount int      `json:"starved_machine_count"`
-	Reasons             []string `json:"reasons"`
-}
-
-// subject is the usage of a machine or a process that may use coreCount cores.
-type subject struct {
-	Usage
-	coreCount float64
-	isProcess bool
-}
-
-type saturationRule struct {
-	resource      Resource
-	isMet         func(*subject) bool
-	describeUsage func(*subject) string
-}
-
-// saturationRules has causes before their symptoms, which decides between saturations that begin together.
-var saturationRules = []saturationRule{
-	{ResourceCPU, (*subject).losesCPU, (*subject).describeCPU},
-	{ResourceMemory, (*subject).waitsForMemory, (*subject).describeMemory},
-	{ResourceLink, (*subject).queuesPackets, (*subject).describeLink},
-	{ResourceCPU, (*subject).usesAllCores, (*subject).describeCPU},
-	{ResourceDisk, (*subject).waitsForDisk, (*subject).describeDisk},
-	{ResourceLink, (*subject).losesPackets, (*subject).describeLink},
-	{ResourceCPU, (*subject).waitsForCores, (*subject).describeCPU},
-}
-
-func (u *subject) losesCPU() bool { return u.StealCores >= 0.25*u.coreCount || u.StoppedPercent >= 25 }
-
-func (u *subject) waitsForMemory() bool { return u.MemoryStallPercent >= 10 }
-
-func (u *subject) queuesPackets() bool { return u.SendQueueMs >= 5 && u.SentPacketsPerSecond >= 100 }
-
-func (u *subject) usesAllCores() bool { return u.GetBusyCores()+u.StealCores >= 0.9*u.coreCount }
-
-func (u *subject) waitsForDisk() bool { return u.DiskBusyPercent >= 90 && u.DiskOperationMs >= 5 }
-
-func (u *subject) losesPackets() bool {
-	return max(u.DropsPerSecond, u.RetransmissionsPerSecond) >= max(0.01*u.SentPacketsPerSecond, 50)
-}
-
-// waitsForCores is false for a machine, whose wait may all belong to one process with a CPU quota.
-func (u *subject) waitsForCores() bool {
-	return u.isProcess && u.WaitingCores >= max(4*u.GetBusyCores(), 1)
-}
-
-func measureSubject(machine *history.Machine, series *history.UsageSeries, spans spanList) *subject {
-	return &subject{measureUsage(series, spans), float64(series.CoreCount), series != &machine.UsageSeries}
-}
-
-func (u *subject) describeCPU() string {
-	text := fmt.Sprintf("%.2f of %.0f cores busy, %.2f threads waiting for a core",
-		u.GetBusyCores(), u.coreCount, u.WaitingCores)
-	if u.StealCores >= 0.01 {
-		text += fmt.Sprintf(", %.2f cores lost to steal", u.StealCores)
-	}
-	if u.StoppedPercent > 0 {
-		text += fmt.Sprintf(", stopped for %.0f%% of the time", u.StoppedPercent)
-	}
-	return text
-}
-
-func (u *subject) describeMemory() string {
-	return fmt.Sprintf("threads waited for memory for %.0f%% of the time", u.MemoryStallPercent)
-}
-
-func (u *subject) describeLink() string {
-	return fmt.Sprintf("%.0f packets/s and %s MB/s sent, %s ms in the send queue, %.0f drops/s, %.0f retransmissions/s",
-		u.SentPacketsPerSecond, formatNumber(u.SentBytesPerSecond/1e6), formatNumber(u.SendQueueMs),
-		u.DropsPerSecond, u.RetransmissionsPerSecond)
-}
-
-func (u *subject) describeDisk() string {
-	return fmt.Sprintf("busy for %.0f%% of the time, %s ms for each operation, %s MB/s written",
-		u.DiskBusyPercent, formatNumber(u.DiskOperationMs), formatNumber(u.DiskBytesPerSecond/1e6))
 }
 
 // ruleMatch holds the intervals of the whole run in which series met saturationRules[ruleIndex].
@@ -189,7 +110,7 @@ func (l spanList) appendSpan(next span) spanList {
 
 // selectSaturations returns the matches that lasted for minSaturationDuration within period, the first one first.
 // It keeps one for each resource of a machine or process, and none for a process whose machine lacked that resource.
-func selectSaturations(matches []ruleMatch, period span) (selected []ruleMatch) {
+func selectSaturations(run *history.Run, matches []ruleMatch, period span) (selected []ruleMatch) {
 	for _, match := range matches {
 		var spans spanList
 		for _, next := range match.spans {
@@ -202,6 +123,7 @@ func selectSaturations(matches []ruleMatch, period span) (selected []ruleMatch) 
 			selected = append(selected, ruleMatch{match.machine, match.series, match.ruleIndex, spans})
 		}
 	}
+	selected = removeRareWorkerSaturations(run, selected, period)
 	sortSaturations(selected)
 	type key struct {
 		series   *history.UsageSeries
@@ -213,6 +135,26 @@ func selectSaturations(matches []ruleMatch, period span) (selected []ruleMatch) 
 		isRepeated := isListed[key{match.series, resource}] || isListed[key{&match.machine.UsageSeries, resource}]
 		isListed[key{match.series, resource}] = true
 		return isRepeated
+	})
+}
+
+// decidesP99 reports whether total, a sum over machineCount worker machines, is 1% of their time in period.
+func decidesP99(total time.Duration, machineCount int, period span) bool {
+	return total > 0 && 100*total >= time.Duration(machineCount)*(period.end-period.start)
+}
+
+// removeRareWorkerSaturations keeps a few of hundreds of worker machines, of which some always stall, from hiding
+// a saturation of the members.
+func removeRareWorkerSaturations(run *history.Run, matches []ruleMatch, period span) []ruleMatch {
+	totalByRule := make([]time.Duration, len(saturationRules))
+	for _, match := range matches {
+		if hasOnlyWorkers(match.machine) {
+			totalByRule[match.ruleIndex] += match.spans.sumDurations()
+		}
+	}
+	machineCount := len(selectMachines(run, hasWorkers))
+	return slices.DeleteFunc(matches, func(match ruleMatch) bool {
+		return hasOnlyWorkers(match.machine) && !decidesP99(totalByRule[match.ruleIndex], machineCount, period)
 	})
 }
 
@@ -236,11 +178,11 @@ func (m *ruleMatch) summarize(run *history.Run) Saturation {
 	saturation := Saturation{
 		Resource: rule.resource, Machine: getMachineName(m.machine), Location: "machine " + describeMachine(m.machine),
 		StartMs: run.MeasureElapsedMs(m.spans[0].start), DurationMs: history.ConvertToMs(m.spans.sumDurations()),
-		Evidence: rule.describeUsage(usage),
+		Evidence: rule.describeUsage(usage), IsOfGenerator: hasOnlyWorkers(m.machine) || isWorkers(*m.series),
 	}
 	if usage.isProcess {
 		saturation.Process, saturation.Location = m.series.Name, describeProcess(m.machine, m.series.Name)
-	} else if rule.resource == ResourceCPU {
+	} else if rule.resource == ResourceCPU && len(m.machine.Processes) > 1 {
 		saturation.Evidence += m.describeShares()
 	}
 	return saturation
@@ -275,33 +217,13 @@ func describeProcess(machine *history.Machine, name string) string {
 
 func summarizeSaturations(run *history.Run, saturations []ruleMatch) SaturationSummary {
 	summary := SaturationSummary{Count: len(saturations), Resources: []Saturation{}}
-	for _, match := range saturations[:min(len(saturations), maxListedSaturations)] {
-		summary.Resources = append(summary.Resources, match.summarize(run))
-	}
-	return summary
-}
-
-// findGeneratorLimit ignores starved machines that carry less than 1% of the load, since they do not decide a p99.
-func findGeneratorLimit(run *history.Run, saturations []ruleMatch, lag Quantiles) GeneratorLimit {
-	isStarved := map[*history.Machine]bool{}
+	countBySide := map[bool]int{}
 	for _, match := range saturations {
-		resource := saturationRules[match.ruleIndex].resource
-		affectsWorkers := isWorkers(*match.series) ||
-			match.series == &match.machine.UsageSeries && hasWorkers(match.machine)
-		if affectsWorkers && (resource == ResourceCPU || resource == ResourceMemory) {
-			isStarved[match.machine] = true
+		saturation := match.summarize(run)
+		countBySide[saturation.IsOfGenerator]++
+		if countBySide[saturation.IsOfGenerator] <= maxListedSaturations {
+			summary.Resources = append(summary.Resources, saturation)
 		}
 	}
-	limit := GeneratorLimit{StarvedMachineCount: len(isStarved), Reasons: []string{}}
-	if lag.P99 > maxGeneratorLagMs {
-		reason := fmt.Sprintf("its lag was %s ms at p99, over %d ms", formatNumber(lag.P99), maxGeneratorLagMs)
-		limit.Reasons = append(limit.Reasons, reason)
-	}
-	machineCount := len(selectMachines(run, hasWorkers))
-	if len(isStarved) > 0 && 100*len(isStarved) >= machineCount {
-		reason := fmt.Sprintf("its workers lacked CPU or memory on %d of %d machines", len(isStarved), machineCount)
-		limit.Reasons = append(limit.Reasons, reason)
-	}
-	limit.IsLimit = len(limit.Reasons) > 0
-	return limit
+	return summary
 }

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/rookline/lockcell/internal/drill/history"
@@ -31,11 +32,11 @@ func analyzeTime(run *history.Run, total *meter, lag Quantiles) TimeAnalysis {
 		measured = span{run.Start, run.End}
 	}
 	matches := findRuleMatches(run)
-	saturations := selectSaturations(matches, measured)
+	saturations := selectSaturations(run, matches, measured)
 	return TimeAnalysis{
 		MeasuredPhase:  MeasuredPhase{run.MeasureElapsedMs(measured.start), run.MeasureElapsedMs(measured.end)},
 		Saturation:     summarizeSaturations(run, saturations),
-		GeneratorLimit: findGeneratorLimit(run, saturations, lag),
+		GeneratorLimit: findGeneratorLimit(run, saturations, measured, lag),
 		WorkerMachines: summarizeWorkerMachines(total.machines),
 		RunPhases:      summarizeRunPhases(run, matches),
 		MachineDetails: summarizeMachines(run, total.machines, measured),
@@ -55,9 +56,13 @@ func (a *TimeAnalysis) DescribeSaturation() string {
 	return text
 }
 
-// Describe returns the reasons in one line.
-func (l GeneratorLimit) Describe() string {
-	return "the generator was a limit: " + strings.Join(l.Reasons, ", and ")
+// FindLaterMemberSaturation returns the first saturation of the members if one of the generator precedes it, or nil.
+func (a *TimeAnalysis) FindLaterMemberSaturation() *Saturation {
+	index := slices.IndexFunc(a.Saturation.Resources, func(s Saturation) bool { return !s.IsOfGenerator })
+	if index <= 0 {
+		return nil
+	}
+	return &a.Saturation.Resources[index]
 }
 
 func (s Spread) format(divisor float64) string {
@@ -82,5 +87,8 @@ func (a *TimeAnalysis) writeLimits(output io.Writer) {
 	writeFigure(output, machines.Count > 1, "machines", "p99 of half / 90%% / the last of %d worker machines: %s ms",
 		machines.Count, machines.P99Ms.FormatMs())
 	writeFigure(output, len(a.MachineDetails) > 0, "saturated", "%s", a.DescribeSaturation())
+	if later := a.FindLaterMemberSaturation(); later != nil {
+		writeFigure(output, true, "", "then %s", later.Describe())
+	}
 	writeFigure(output, a.GeneratorLimit.IsLimit, "warning", "%s", a.GeneratorLimit.Describe())
 }

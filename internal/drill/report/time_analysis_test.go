@@ -141,8 +141,8 @@ func TestSaysWhenGeneratorWasLimit(t *testing.T) {
 	}{
 		{2, 9 * time.Millisecond, false, []string{}},
 		{2, 11 * time.Millisecond, false, []string{"its lag was 11.0 ms at p99, over 10 ms"}},
-		{100, 0, true, []string{"its workers lacked CPU or memory on 1 of 100 machines"}},
-		{101, 0, true, []string{}},
+		{39, 0, true, []string{"its workers lacked CPU or memory on 1 of 39 machines"}},
+		{41, 0, true, []string{}},
 	} {
 		run, records := newSampledRun(test.machineCount)
 		for index := range 200 {
@@ -154,6 +154,23 @@ func TestSaysWhenGeneratorWasLimit(t *testing.T) {
 		r, _ := generateReport(t, run, records)
 		require.Equal(t, test.expected, r.GeneratorLimit.Reasons)
 		require.Equal(t, len(test.expected) > 0, r.GeneratorLimit.IsLimit)
+	}
+}
+
+func TestStalledWorkerMachinesDoNotHideSaturationOfMembers(t *testing.T) {
+	const link = "link of machine cell-a"
+	for stalledCount, expected := range map[int]string{
+		4:  "saturated +" + link,
+		30: "saturated +cpu of machine load0.*first of 31.*\n +then " + link,
+	} {
+		run, records := newSampledRun(100)
+		setUsage(&run.Machines[0].UsageSeries, 6, 10, queueingUsage)
+		for index := range stalledCount {
+			setUsage(&run.Machines[3+index].UsageSeries, 1, 3, stolenUsage)
+		}
+		r, _ := generateReport(t, run, records)
+		require.Regexp(t, expected, formatSummary(r))
+		require.Equal(t, stalledCount == 30, r.GeneratorLimit.IsLimit)
 	}
 }
 

@@ -92,8 +92,8 @@ func (p page) LayOutSparklines() sparklineTable {
 		{"Waiting threads", "waiting", func(u *Usage) float64 { return u.WaitingCores }, 1},
 		{"MB/s out", "network wide-only", func(u *Usage) float64 { return u.SentBytesPerSecond / 1e6 }, 1},
 		{"Packets/s out", "network", func(u *Usage) float64 { return u.SentPacketsPerSecond }, 1000},
-		{"Send queue (ms)", "waiting wide-only", func(u *Usage) float64 { return u.SendQueueMs }, 10},
-		{"Retransmissions/s", "waiting wide-only", func(u *Usage) float64 { return u.RetransmissionsPerSecond }, 100},
+		{"Queue (ms)", "waiting wide-only", func(u *Usage) float64 { return u.SendQueueMs }, 10},
+		{"Retransm./s", "waiting wide-only", func(u *Usage) float64 { return u.RetransmissionsPerSecond }, 100},
 		{"Disk busy (%)", "sync wide-only", func(u *Usage) float64 { return u.DiskBusyPercent }, 100},
 	}}
 	for index := range table.Metrics {
