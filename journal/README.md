@@ -135,6 +135,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [drill-evidence](drill-evidence.md): A drill does not pass without evidence.
 - [drill-gateways](drill-gateways.md): Drills start gateways and count packets.
 - [drill-report-attribution](drill-report-attribution.md): The report attributes elections and lost writes.
+- [time-analysis](time-analysis.md): The report names the first saturated resource, and splits the latency of a sample of the requests.
 
 ## Measurements
 
