@@ -173,8 +173,8 @@ func (n *Node) receiveHeartbeatReply(sender *peer, message *peerwire.PeerMessage
 	follower.peakGap = time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
 	if follower.isStalled && n.now >= follower.nextRetry {
-		// The library answers each heartbeat response with an append of up to 256 KiB. A moving
-		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
+		// The library answers each heartbeat response with an append. A moving follower needs none, and one that
+		// returns from a pause answers hundreds of heartbeats at once.
 		follower.nextRetry = n.now + appendRetryInterval
 		n.raft.RetryAppend(sender.RaftID)
 	}

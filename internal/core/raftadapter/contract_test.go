@@ -237,6 +237,23 @@ func TestRejectionOfAnAcknowledgedEntryCausesNoAppend(t *testing.T) {
 	require.NotEmpty(t, f.drainMessages(raftpb.MsgApp), "the library no longer needs the filter in Step")
 }
 
+func TestRepeatedProbeHasNoEntries(t *testing.T) {
+	f := newLeader(t)
+	f.RetryAppend(3)
+	require.Empty(t, f.drainMessages(raftpb.MsgApp)[0].Entries)
+	require.True(t, f.Propose([]byte("payload")))
+	require.Len(t, f.drainMessages(raftpb.MsgApp), 1, "the probe of follower 3 stays paused")
+
+	require.NoError(t, f.node.Step(newMessage(raftpb.MsgHeartbeatResp, 3, 2, 0)))
+	require.NotEmpty(t, f.drainMessages(raftpb.MsgApp)[0].Entries, "the library no longer needs omitProbeEntries")
+
+	// The answer to an earlier probe can arrive before the messages are taken.
+	f.RetryAppend(3)
+	f.Step(newMessage(raftpb.MsgAppResp, 3, 2, 1))
+	appends := f.drainMessages(raftpb.MsgApp)
+	require.Len(t, appends[len(appends)-1].Entries, 2)
+}
+
 func TestSnapshotWaitsForAnIndexAndIsRepeatedOnlyAfterAFailure(t *testing.T) {
 	f := newLeader(t)
 	f.snapshotIndex = 0

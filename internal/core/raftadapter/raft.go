@@ -51,7 +51,12 @@ type Raft struct {
 	node    *raft.RawNode
 	storage *storage
 	status  Status
+	// repeatedProbes are those that RetryAppend has caused since the last TakeReady.
+	repeatedProbes []probe
 }
+
+// probe is an append to a follower whose log may or may not end at previousIndex.
+type probe struct{ followerID, previousIndex uint64 }
 
 // Status is the library's state after the messages of one call of TakeReady.
 type Status struct {
@@ -124,6 +129,7 @@ func (r *Raft) TakeReady() (messages []*raftpb.Message, status Status, ok bool) 
 	if ready.SoftState != nil {
 		r.status.IsLeader = ready.RaftState == raft.StateLeader
 	}
+	r.omitProbeEntries(ready.Messages)
 	messages = ready.Messages[:0]
 	for i, message := range ready.Messages {
 		if kind := message.GetType(); kind != raftpb.MsgHeartbeat && kind != raftpb.MsgHeartbeatResp && !isSuperseded(message, ready.Messages[i+1:]) {
@@ -216,9 +222,37 @@ func (r *Raft) ProposeChange(change *raftpb.ConfChangeV2) bool {
 	return r.node.ProposeConfChange(change) == nil
 }
 
-// RetryAppend makes the leader send followerID the next append, if it lacks entries.
+// RetryAppend makes the leader send followerID the next append, if it lacks entries. The repetition of an unanswered
+// probe has no entries, because those of the first may still be on a slow link. The answer to either ends the probing.
 func (r *Raft) RetryAppend(followerID uint64) {
+	if unanswered, found := r.findUnansweredProbe(followerID); found {
+		r.repeatedProbes = append(r.repeatedProbes, unanswered)
+	}
 	r.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &followerID, Term: new(r.status.Term)})
+}
+
+func (r *Raft) findUnansweredProbe(followerID uint64) (unanswered probe, found bool) {
+	r.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if raftID == followerID && progress.State == tracker.StateProbe && progress.MsgAppFlowPaused {
+			unanswered, found = probe{followerID, progress.Next - 1}, true
+		}
+	})
+	return unanswered, found
+}
+
+// omitProbeEntries empties the repeated probes among messages. The library counts no entry of a probe as sent.
+func (r *Raft) omitProbeEntries(messages []*raftpb.Message) {
+	for _, repeated := range r.repeatedProbes {
+		if current, _ := r.findUnansweredProbe(repeated.followerID); current != repeated {
+			continue
+		}
+		for _, message := range messages {
+			if message.GetType() == raftpb.MsgApp && (probe{message.GetTo(), message.GetIndex()}) == repeated {
+				message.Entries = nil
+			}
+		}
+	}
+	r.repeatedProbes = nil
 }
 
 // ReportSnapshot lets the leader probe followerID again after a MsgSnap.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 func newSettingsWithoutRetention(replicaCount int) settings {
@@ -103,5 +105,27 @@ func TestSnapshotBeyondTheSuccessorsCommitIndexDoesNotBlockTheNextOne(t *testing
 			"a snapshot beyond the successor's commit index is waiting")
 		s.writeFile(successor)
 		s.requireSnapshotCount(1)
+	})
+}
+
+// The first probe needs a second on the link, during which the backup answers heartbeats.
+func TestProbeOnASlowLinkSendsItsEntriesOnce(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, lagging := hosts[0], hosts[2]
+		lagging.cutPower()
+		s.writeFilesFor(time.Second, primary)
+		appendWithEntriesCount := 0
+		deliverAppends := s.holdMessages(func(message *peerwire.PeerMessage) bool {
+			if len(message.GetRaft().GetEntries()) > 0 && message.Raft.Index <= lagging.disk.log.LastIndex() {
+				appendWithEntriesCount++
+			}
+			return appendWithEntriesCount > 0 && hasRaftType(message, raftpb.MsgApp)
+		}, primary, lagging)
+		lagging.start()
+		s.stopWhen("the primary sends the missing entries", func() bool { return appendWithEntriesCount > 0 })
+		s.runFor(time.Second)
+		s.requireTrue(appendWithEntriesCount == 1, fmt.Sprintf("they are sent once, not %d times", appendWithEntriesCount))
+		deliverAppends()
+		s.waitUntilHealthy()
 	})
 }
