@@ -51,7 +51,9 @@ type Config struct {
 	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
 	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.
 	PinnedEndpoint string
-	// Dialer opens the TCP connections, below TLS. It must return when ctx ends. Nil selects net.Dialer.
+	// Dialer opens the TCP connections, below TLS. It must return when ctx ends, after at most 3.5 s, and it resolves
+	// host names itself. With nil, the client keeps the last addresses of each name, and reconnects without the
+	// resolver.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// Observer, if not nil, sees every change of a connection or session.
 	Observer Observer
@@ -124,11 +126,6 @@ func newPoolConfig(config Config) (driver.Config, error) {
 	}}
 	if config.PinnedEndpoint != "" {
 		poolConfig.Endpoints, poolConfig.DisableProbes = []string{config.PinnedEndpoint}, true
-	}
-	if config.Dialer == nil {
-		poolConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
 	}
 	if config.Credentials != nil {
 		poolConfig.TLS, poolConfig.GetReloadProblem = config.Credentials.config, config.Credentials.source.GetReloadProblem

@@ -13,6 +13,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [idle-cell-and-stalls](idle-cell-and-stalls.md): Short stalls start no election, and an idle cell does little work.
 - [failover-tuning](failover-tuning.md): What each change gained on the way from the baseline to a fast failover.
 - [nonblocking-consensus](nonblocking-consensus.md): Consensus never waits for a disk.
+- [consensus-packages](consensus-packages.md): The rules of consensus are packages that cannot reach the Raft library.
+- [repeated-probes](repeated-probes.md): A repeated Raft probe has no entries.
 - [large-state-catch-up](large-state-catch-up.md): How a replica catches up with a state of many gigabytes. **Partly superseded** by [confirmed-answers](confirmed-answers.md).
 - [generations](generations.md): A restored cell counts 2⁴⁵ ahead, so the cell that it replaced cannot outrank it.
 - [choosing-a-survivor](choosing-a-survivor.md): After the loss of a majority, the latest term wins over the longest log.
@@ -64,6 +66,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [peer-connections](peer-connections.md): Each pair of replicas has one connection. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
 - [mechanism-ablation](mechanism-ablation.md): Which mechanisms of the request path are needed.
 - [socket-mechanisms](socket-mechanisms.md): Which mechanisms of the sockets were removed.
+- [names-and-socket-options](names-and-socket-options.md): Reconnecting needs no resolver, and what TCP's options really do.
 - [gateway-only-members](gateway-only-members.md): Members without a vote hold more connections.
 - [multiplexing-proxy](multiplexing-proxy.md): A proxy without state, compared with gateway-only members.
 

@@ -17,6 +17,7 @@ func (s *server) startMesh(listener net.Listener) {
 	s.mesh = transport.NewMesh(transport.MeshConfig{
 		Name: config.Name, Address: config.Peers[config.Name], Listener: listener, Dial: config.Environment.Dial,
 		Credentials: config.Credentials, Handler: s, Logger: s.logger, CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
+		RefreshAddress: config.Environment.RefreshAddress,
 	})
 	s.inbox.Wake, s.scheduler = s.mesh.Wake, handoff.NewScheduler(s.mesh.Wake)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/network/tcpsocket"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/rawclient"
 )
@@ -22,7 +23,7 @@ type Config struct {
 	// PoolConfig needs no Host or Random. Its Observer runs with the Driver's mutex held, and finds the caller's
 	// context in Call.Label.
 	clientcore.PoolConfig
-	// Dial opens a plain connection. It must return when ctx ends.
+	// Dial, unless it is nil, replaces package tcpsocket. It opens a plain connection, and must return when ctx ends.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is nil for plain connections.
 	TLS *tls.Config
@@ -69,6 +70,11 @@ func New(config Config) *Driver {
 	d.lifetime, d.endLifetime = context.WithCancelCause(context.Background())
 	d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
 	config.Host, config.Random = host{d}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	if config.Dial == nil {
+		for _, address := range config.Endpoints {
+			tcpsocket.RefreshAddress(address, nil)
+		}
+	}
 	d.pool = clientcore.NewPool(config.PoolConfig, d.lock())
 	defer d.unlock()
 	d.timer = time.AfterFunc(0, func() {

@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/nonblocking"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/tcpsocket"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -86,9 +87,7 @@ func (r *recordSink) Write(data []byte) (int, error) {
 func (d *Driver) connect(ctx context.Context, address string, onConnected func(net.Conn)) (*socket, *wire.ServerHello, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientcore.HandshakeTimeout)
 	defer cancel()
-	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
-	defer cancelConnect()
-	plain, err := d.config.Dial(connectContext, address)
+	plain, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, nil, clientcore.UnreachableError{Err: err}
 	}
@@ -122,6 +121,19 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	}
 	s.sink.isCollecting = true
 	return s, hello, nil
+}
+
+func (d *Driver) dial(ctx context.Context, address string) (net.Conn, error) {
+	if d.config.Dial == nil {
+		return tcpsocket.ClientOptions.Dial(ctx, address, connectTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	plain, err := d.config.Dial(ctx, address)
+	if err == nil {
+		tcpsocket.ClientOptions.Apply(plain)
+	}
+	return plain, err
 }
 
 func describeHandshakeError(address string, err error, reloadProblem string) error {

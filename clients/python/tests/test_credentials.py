@@ -46,7 +46,7 @@ def test_refusal_is_final_only_for_the_current_files(tmp_path: Path) -> None:
 
     with (
         mock.patch("lockcell.Credentials._create_context", side_effect=[previous_context, current_context]),
-        mock.patch("lockcell._endpoint.HTTPSConnection") as create_connection,
+        mock.patch("lockcell._endpoint.TlsConnection") as create_connection,
     ):
         create_connection.return_value.request.side_effect = complete_renewal_and_refuse
         credentials = lockcell.Credentials(path, path, path)

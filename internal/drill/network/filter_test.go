@@ -1,61 +1,24 @@
 package network
 
 import (
-	"errors"
 	"net"
 	"net/netip"
-	"os"
-	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/google/nftables"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
+
+	"github.com/rookline/lockcell/internal/testing/privatenetwork"
 )
 
-const namespaceVariable = "DRILL_TEST_IN_NAMESPACE"
-
-// enterNetworkNamespace returns true in a process that has a private network. In any other process it
-// runs the test in such a child, so that the test never changes the packet filter of the machine.
-func enterNetworkNamespace(t *testing.T) bool {
-	t.Helper()
-	if os.Getenv(namespaceVariable) != "" {
-		return true
-	}
-	command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-	}
-	output, err := command.CombinedOutput()
-	if _, hasRun := errors.AsType[*exec.ExitError](err); err != nil && !hasRun || strings.Contains(string(output), "--- SKIP") {
-		t.Skipf("nftables in a network namespace is not available: %v\n%s", err, output)
-	}
-	require.NoError(t, err, "%s", output)
-	return false
-}
-
-func enableLoopbackInterface(t *testing.T) {
-	t.Helper()
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
-	require.NoError(t, err)
-	request, err := unix.NewIfreq("lo")
-	require.NoError(t, err)
-	request.SetUint16(unix.IFF_UP)
-	require.NoError(t, errors.Join(unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request), unix.Close(socket)))
-}
-
 func TestFilterDropsOnlySelectedLinks(t *testing.T) {
-	if !enterNetworkNamespace(t) {
+	if !privatenetwork.Enter(t) {
 		return
 	}
 	if _, err := (&nftables.Conn{}).ListTables(); err != nil {
 		t.Skip(err)
 	}
-	enableLoopbackInterface(t)
 	var endpoints []Endpoint
 	var listeners []net.Listener
 	for _, digit := range []string{"1", "2", "3"} {

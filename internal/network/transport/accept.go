@@ -138,11 +138,8 @@ func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, erro
 // addSocket passes a dialed or accepted connection to the loop.
 func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint, dialerID uint64) {
 	c := &connection{socket: socket, peer: peer, dialerID: dialerID, shutDown: func() {}}
-	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
-		shortenRetransmissions(tcpConn)
-		if m.config.CrashNotifier != nil {
-			c.shutDown = sync.OnceFunc(m.config.CrashNotifier.Register(tcpConn))
-		}
+	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP && m.config.CrashNotifier != nil {
+		c.shutDown = sync.OnceFunc(m.config.CrashNotifier.Register(tcpConn))
 	}
 	socket.Owner, socket.BudgetBytes = c, maxWindowBytes
 	m.poller.Add(socket)

@@ -85,7 +85,15 @@ func (l *link) setCurrent(c *connection) {
 		}
 	}
 	if c != nil {
+		l.refreshAddress()
 		l.mesh.config.Handler.HandleReconnect(l.name)
+	}
+}
+
+// refreshAddress requires a current connection.
+func (l *link) refreshAddress() {
+	if l.isKnown() {
+		l.mesh.config.RefreshAddress(l.address, l.current.socket.Conn().RemoteAddr())
 	}
 }
 
@@ -111,7 +119,9 @@ func (l *link) runTick(mayRetryDial bool) {
 	for lane := range l.queues {
 		l.queues[lane].maybeShrink()
 	}
-	if l.publishProcessID(); l.current != nil {
+	l.publishProcessID()
+	if l.current != nil {
+		l.refreshAddress()
 		return
 	}
 	if l.queueTickCount++; l.queueTickCount%timeoutTickCount == 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/network/tcpsocket"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -62,6 +63,9 @@ type MeshConfig struct {
 	// Listener accepts peer connections. The mesh closes it.
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	// RefreshAddress is optional. It gets the address of a peer at its connection and in each tick, so that Dial can
+	// reach a peer that has only dialed so far without the resolver.
+	RefreshAddress func(address string, remote net.Addr)
 	// Credentials are nil for plain TCP.
 	Credentials *pki.Credentials
 	Handler     Handler
@@ -109,6 +113,10 @@ func NewMesh(config MeshConfig) *Mesh {
 	if config.CheckSocket == nil {
 		config.CheckSocket = func(net.Conn) error { return nil }
 	}
+	if config.RefreshAddress == nil {
+		config.RefreshAddress = func(string, net.Addr) {}
+	}
+	tcpsocket.PeerOptions.Apply(config.Listener)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
@@ -132,7 +140,7 @@ func (m *Mesh) reloadCredentials() {
 	}
 }
 
-// SetPeers replaces the set of replicas that Send can reach. Host names are resolved at every dial.
+// SetPeers replaces the set of replicas that Send can reach.
 func (m *Mesh) SetPeers(addressByName map[string]string) {
 	m.linkByName = map[string]*link{}
 	for name, address := range addressByName {

@@ -1,6 +1,9 @@
 package virtualtime
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // Environment is a network and a clock for the processes of one test that RunTest runs.
 type Environment struct {
@@ -13,3 +16,6 @@ func NewEnvironment() *Environment { return &Environment{bootedAt: time.Now().Ad
 
 // ReadClock replaces clock.Now, which reads the kernel's clock.
 func (e *Environment) ReadClock() time.Duration { return time.Since(e.bootedAt) }
+
+// RefreshAddress does nothing, because the network has no host names.
+func (*Environment) RefreshAddress(string, net.Addr) {}

@@ -7,14 +7,14 @@ import ssl
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlsplit
 
 from ._errors import UnauthenticatedError
 from ._local_user import check_server_user
 from ._models import Json
 from ._mutexes import create_mutex
-from ._waiting import SlicedResponse
+from ._sockets import Dialer, PlainConnection, TlsConnection
 
 _MAX_IDLE_CONNECTIONS = 16
 
@@ -45,6 +45,7 @@ class Endpoint:
         if not url.hostname or not url.port or url.path not in ("", "/"):
             raise ValueError(f"endpoint {address!r} is not HOST:PORT")
         self.address = url.netloc
+        self._dialer = Dialer(url.hostname, url.port)
         self._options = options
         self._check_cell = check_cell
         self._mutex = create_mutex()
@@ -99,11 +100,11 @@ class Endpoint:
 
     def _create_connection(self, timeout: float) -> HTTPConnection:
         connection = (
-            HTTPSConnection(self.address, timeout=timeout, context=self._options.get_ssl_context())
+            TlsConnection(self.address, timeout=timeout, context=self._options.get_ssl_context())
             if self._options.get_ssl_context
-            else HTTPConnection(self.address, timeout=timeout)
+            else PlainConnection(self.address, timeout=timeout)
         )
-        connection.response_class = SlicedResponse
+        connection.dialer = self._dialer
         return connection
 
     def probe_identity(self, timeout: float) -> Json:

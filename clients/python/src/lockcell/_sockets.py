@@ -1,0 +1,119 @@
+"""Opens TCP connections. Only the first connection to a host name needs the resolver."""
+
+import contextlib
+import socket
+import threading
+import time
+from http.client import HTTPConnection, HTTPSConnection
+from ipaddress import ip_address
+
+from ._waiting import Event, SlicedResponse
+
+# How long after the start of a lookup a connection waits for it, although there is an earlier answer.
+# With a healthy resolver, a name that has moved is thus followed at once.
+_PROMPT_LOOKUP_SECONDS = 0.1
+# Without it, Linux retransmits to a vanished machine for 15 minutes. The replicas use the same value.
+_USER_TIMEOUT_MS = 60_000
+
+
+class _Lookup:
+    def __init__(self) -> None:
+        self.started_at = time.monotonic()
+        self.ended = Event()
+        self.error: Exception | None = None
+
+
+class Dialer:
+    """Connects to one host and port. Safe for concurrent use.
+
+    A host name is looked up at once and for each connection, on a thread that no timeout cancels. If the
+    resolver fails or is slow, a connection uses the last answer.
+    """
+
+    def __init__(self, host: str, port: int) -> None:
+        self._host, self._port = host, port
+        is_name = _is_host_name(host)
+        self._addresses = [] if is_name else [host]
+        self._connected_address: str | None = None
+        self._lookup = self._start_lookup() if is_name else None
+
+    def _start_lookup(self) -> _Lookup:
+        lookup = _Lookup()
+        thread = threading.Thread(
+            target=self._run_lookup, args=(lookup,), name="lockcell-lookup", daemon=True
+        )
+        try:
+            thread.start()
+        except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
+            self._run_lookup(lookup)
+        return lookup
+
+    def _run_lookup(self, lookup: _Lookup) -> None:
+        try:
+            answers = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
+            self._addresses = [_format_address(answer[4]) for answer in answers]
+        except (OSError, UnicodeError) as error:
+            lookup.error = error
+        finally:
+            lookup.ended.set()
+
+    def _resolve_host(self, timeout: float) -> list[str]:
+        """Return at least one address, in the order in which to try them."""
+        lookup = self._lookup
+        if lookup is None:
+            return self._addresses
+        if lookup.ended.is_set():
+            lookup = self._lookup = self._start_lookup()
+        if self._addresses:
+            timeout = lookup.started_at + _PROMPT_LOOKUP_SECONDS - time.monotonic()
+        if lookup.ended.wait(timeout) and lookup.error is None:
+            return self._addresses  # A name server can balance load by their order.
+        if not self._addresses:
+            raise lookup.error or TimeoutError(f"the lookup of {self._host} has timed out")
+        return sorted(self._addresses, key=lambda address: address != self._connected_address)
+
+    def connect(self, timeout: float) -> socket.socket:
+        """Return a connected socket. The lookup and each address have `timeout` seconds."""
+        *first_addresses, last_address = self._resolve_host(timeout)
+        for address in first_addresses:
+            with contextlib.suppress(OSError):
+                return self._connect_to(address, timeout)
+        return self._connect_to(last_address, timeout)
+
+    def _connect_to(self, address: str, timeout: float) -> socket.socket:
+        connected = socket.create_connection((address, self._port), timeout)
+        self._connected_address = address
+        with contextlib.suppress(OSError):  # The first request reports a connection that has ended.
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if hasattr(socket, "TCP_USER_TIMEOUT"):
+                connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_MS)
+        return connected
+
+
+def _format_address(socket_address: tuple[object, ...]) -> str:
+    """Return the IP address in a result of getaddrinfo, with the scope ID of a link-local IPv6 address."""
+    host, _, *ipv6_fields = socket_address
+    return f"{host}%{ipv6_fields[-1]}" if ipv6_fields and ipv6_fields[-1] else str(host)
+
+
+def _is_host_name(host: str) -> bool:
+    try:
+        ip_address(host)
+    except ValueError:
+        return True
+    return False
+
+
+class PlainConnection(HTTPConnection):
+    """A connection whose socket comes from `dialer`, which the creator sets."""
+
+    dialer: Dialer
+    timeout: float
+    response_class = SlicedResponse
+
+    def connect(self) -> None:
+        self.sock = self.dialer.connect(self.timeout)
+
+
+class TlsConnection(HTTPSConnection, PlainConnection):
+    """HTTPSConnection.connect wraps the socket of PlainConnection.connect, and verifies the host name."""

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package tcpsocket
+
+func (Options) setOnDescriptor(uintptr) {}
