@@ -53,7 +53,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [confirmed-answers](confirmed-answers.md): A replica answers only from a state that another has confirmed.
 - [state-upgrade](state-upgrade.md): An entry in the log upgrades the state to format 3. **Partly superseded** by [rolling-upgrade](rolling-upgrade.md).
 - [supported-releases](supported-releases.md): Only the previous release runs beside this one, and the handshake refuses the others.
-- [rolling-upgrade](rolling-upgrade.md): The upgrade to state format 4 is rolling.
+- [rolling-upgrade](rolling-upgrade.md): The upgrade to state format 4 is rolling. **Partly superseded** by [supported-releases](supported-releases.md).
 - [file-store](file-store.md): A store of its own replaces Pebble for the state.
 
 ## The request path
