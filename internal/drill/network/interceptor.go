@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -32,13 +32,12 @@ var ipv4Protocol = binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP)
 // interceptor takes selected outgoing packets from a network interface, and sends them later. The kernel removes
 // its TUN device and its nftables table when the process ends.
 type interceptor struct {
-	table                *ownedTable
-	egress, forward      *nftables.Chain
-	ports, destinations  *nftables.Set
-	tunnel               *os.File
-	socket               *os.File
-	linkAddress          unix.SockaddrLinklayer
-	linkLayerHeaderBytes int
+	table                    *ownedTable
+	egress, forward          *nftables.Chain
+	ports, destinations      *nftables.Set
+	tunnelDescriptor, socket int
+	linkAddress              unix.SockaddrLinklayer
+	linkLayerHeaderBytes     int
 }
 
 // newInterceptor intercepts nothing yet on the interface that has address.
@@ -79,7 +78,7 @@ func findLink(address netip.Addr) (*netlink.LinkAttrs, error) {
 	return nil, fmt.Errorf("no network interface of this machine has the address %s", address)
 }
 
-func (i *interceptor) openResources(linkName string) error {
+func (i *interceptor) openResources(linkName string) (err error) {
 	tunnel := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: "lockcell%d"}, Mode: netlink.TUNTAP_MODE_TUN,
 		Flags: netlink.TUNTAP_ONE_QUEUE, Queues: 1, NonPersist: true,
@@ -87,12 +86,15 @@ func (i *interceptor) openResources(linkName string) error {
 	if err := netlink.LinkAdd(tunnel); err != nil {
 		return fmt.Errorf("create a TUN device: %w", err)
 	}
-	i.tunnel = tunnel.Fds[0]
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	// Closing the file removes the device from the runtime's poller, which would wake up for every packet.
+	i.tunnelDescriptor, err = unix.FcntlInt(tunnel.Fds[0].Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err := errors.Join(err, tunnel.Fds[0].Close(), unix.SetNonblock(i.tunnelDescriptor, true)); err != nil {
+		return err
+	}
+	i.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open a packet socket: %w", err)
 	}
-	i.socket = os.NewFile(uintptr(descriptor), "packet socket")
 	i.table, err = createOwnedTable(nftables.TableFamilyNetdev, "lockcell_drill_"+tunnel.Name)
 	if err != nil {
 		return err
@@ -106,7 +108,7 @@ func (i *interceptor) openResources(linkName string) error {
 	i.ports = &nftables.Set{Name: "ports", Table: table, KeyType: nftables.TypeInetService}
 	i.destinations = &nftables.Set{Name: "destinations", Table: table, KeyType: nftables.TypeIPAddr}
 	return errors.Join(
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MARK, releasedMark),
+		unix.SetsockoptInt(i.socket, unix.SOL_SOCKET, unix.SO_MARK, releasedMark),
 		netlink.LinkSetTxQLen(tunnel, tunnelQueueLength), netlink.LinkSetUp(tunnel),
 		conn.AddSet(i.ports, nil), conn.AddSet(i.destinations, nil), i.table.commitChanges(),
 		i.table.addForwardingRule(i.forward, tunnel.Index),
@@ -156,39 +158,38 @@ func matchSet(base expr.PayloadBase, offset uint32, set *nftables.Set) []expr.An
 	}
 }
 
-// readFrames calls handle with each intercepted frame, which is valid only during the call, until close.
-func (i *interceptor) readFrames(handle func(frame []byte, destination netip.Addr)) error {
-	buffer := make([]byte, maxFrameBytes)
-	for {
-		byteCount, err := i.tunnel.Read(buffer)
-		if errors.Is(err, os.ErrClosed) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		// The device also receives the kernel's own IPv6 announcements.
-		if slices.Equal(buffer[2:tunnelHeaderBytes], ipv4Protocol) {
-			frame := buffer[tunnelHeaderBytes:byteCount]
-			handle(frame, netip.AddrFrom4([4]byte(frame[i.linkLayerHeaderBytes+destinationAddressOffset:])))
-		}
-	}
+// waitForFrame returns when a frame has been intercepted, or after timeout.
+func (i *interceptor) waitForFrame(timeout time.Duration) {
+	timespec := unix.NsecToTimespec(int64(max(timeout, 0)))
+	// A signal only ends the wait early.
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(i.tunnelDescriptor), Events: unix.POLLIN}}, &timespec, nil)
 }
 
-// sendFrame is safe for concurrent use. A frame that the interface does not accept is lost, as it would be otherwise.
-func (i *interceptor) sendFrame(frame []byte) {
-	address := i.linkAddress // Sendto writes to its argument.
-	if raw, err := i.socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = unix.Sendto(int(descriptor), frame, 0, &address) })
+// readFrame returns the next intercepted frame, which is a part of buffer, or nil if there is none now.
+func (i *interceptor) readFrame(buffer []byte) (frame []byte, destination netip.Addr, err error) {
+	byteCount, err := unix.Read(i.tunnelDescriptor, buffer)
+	switch {
+	case errors.Is(err, unix.EAGAIN):
+		return nil, destination, nil
+	case err != nil:
+		return nil, destination, fmt.Errorf("read an intercepted packet: %w", err)
+	case !slices.Equal(buffer[2:tunnelHeaderBytes], ipv4Protocol):
+		return nil, destination, nil // The device also receives the kernel's own IPv6 announcements.
 	}
+	frame = buffer[tunnelHeaderBytes:byteCount]
+	return frame, netip.AddrFrom4([4]byte(frame[i.linkLayerHeaderBytes+destinationAddressOffset:])), nil
 }
+
+// sendFrame loses a frame that the interface does not accept, as the kernel would have.
+func (i *interceptor) sendFrame(frame []byte) { _ = unix.Sendto(i.socket, frame, 0, &i.linkAddress) }
 
 func (i *interceptor) close() (err error) {
 	if i.table != nil {
 		err = i.table.Close()
 	}
-	for _, file := range []*os.File{i.tunnel, i.socket} {
-		if file != nil {
-			err = errors.Join(err, file.Close())
+	for _, descriptor := range []int{i.tunnelDescriptor, i.socket} {
+		if descriptor > 0 {
+			err = errors.Join(err, unix.Close(descriptor))
 		}
 	}
 	return err

@@ -12,8 +12,8 @@ import (
 	"github.com/vishvananda/netns"
 )
 
-// routerAddress is the first address of the subnet of a Router. No route of the machine leads to that subnet.
-var routerAddress = netip.MustParseAddr("10.77.0.1")
+// routerAddress is the first address of the subnet of a Router. RFC 2544 reserves that subnet for benchmarks.
+var routerAddress = netip.MustParseAddr("198.18.0.1")
 
 const subnetBits = 16
 

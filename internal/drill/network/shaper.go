@@ -2,15 +2,16 @@ package network
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/base/clock"
 )
@@ -22,6 +23,9 @@ const (
 	maxQueueTime = 200 * time.Millisecond
 	// maxDelayedFrameCount bounds the packets in flight to one name.
 	maxDelayedFrameCount = 1 << 14
+	// maxWaitTime bounds how long Close takes.
+	maxWaitTime     = 100 * time.Millisecond
+	highestPriority = -20
 )
 
 // Shaper delays and limits the packets that one machine sends on the ports of a drill, so that TCP reacts as it does
@@ -34,12 +38,12 @@ type Shaper struct {
 	// droppedCount and queueTime are the results of TakeUsage.
 	droppedCount, queueTime atomic.Int64
 
-	// goroutines are the reader of the interceptor and the sender of each of queues.
-	goroutines errgroup.Group
-	ctx        context.Context
-	cancel     context.CancelFunc
-	// The remaining fields belong to the reader.
-	queues         map[string]*frameQueue
+	// loop is the goroutine of forwardFrames, which isClosed ends.
+	loop     errgroup.Group
+	isClosed atomic.Bool
+	// The remaining fields belong to that goroutine.
+	queues         []*frameQueue
+	queueByName    map[string]*frameQueue
 	bytes, packets tokenBucket
 }
 
@@ -52,7 +56,7 @@ type shaperState struct {
 
 // frameQueue holds the frames to one name, in order.
 type frameQueue struct {
-	frames    chan delayedFrame
+	frames    []delayedFrame
 	bandwidth tokenBucket
 }
 
@@ -79,10 +83,9 @@ func NewShaper(address netip.Addr) (*Shaper, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shaper{interceptor: opened, address: address, queues: map[string]*frameQueue{}}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s := &Shaper{interceptor: opened, address: address, queueByName: map[string]*frameQueue{}}
 	s.state.Store(&shaperState{})
-	s.goroutines.Go(func() error { return opened.readFrames(s.scheduleFrame) })
+	s.loop.Go(s.forwardFrames)
 	return s, nil
 }
 
@@ -128,12 +131,52 @@ func (s *shaperState) getName(address netip.Addr) string {
 	return Clients
 }
 
+// forwardFrames uses one thread of high priority, because a real link does not wait for a core. Any such wait would
+// look like congestion to TCP.
+func (s *Shaper) forwardFrames() error {
+	// The thread ends with the goroutine. A user namespace does not permit the priority.
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), highestPriority)
+	buffer := make([]byte, maxFrameBytes)
+	for !s.isClosed.Load() {
+		frame, destination, err := s.interceptor.readFrame(buffer)
+		if err != nil {
+			return err
+		}
+		if frame != nil {
+			s.scheduleFrame(frame, destination)
+		}
+		nextDue := s.sendDueFrames()
+		if frame == nil {
+			s.interceptor.waitForFrame(nextDue - clock.Now())
+		}
+	}
+	return nil
+}
+
+// sendDueFrames returns when it must be called again.
+func (s *Shaper) sendDueFrames() (nextDue time.Duration) {
+	now := clock.Now()
+	nextDue = now + maxWaitTime
+	for _, queue := range s.queues {
+		for len(queue.frames) > 0 && queue.frames[0].due <= now {
+			s.interceptor.sendFrame(queue.frames[0].data)
+			queue.frames[0], queue.frames = delayedFrame{}, queue.frames[1:]
+		}
+		if len(queue.frames) > 0 {
+			nextDue = min(nextDue, queue.frames[0].due)
+		}
+	}
+	return nextDue
+}
+
 func (s *Shaper) scheduleFrame(frame []byte, destination netip.Addr) {
 	state, now := s.state.Load(), clock.Now()
 	name := state.getName(destination)
 	condition, queue := state.conditionByName[name], s.getQueue(name)
 	busyUntil := time.Duration(max(s.bytes, s.packets, queue.bandwidth))
-	if busyUntil > now+maxQueueTime || rand.IntN(100) < condition.LossPercent {
+	isFull := busyUntil > now+maxQueueTime || len(queue.frames) == maxDelayedFrameCount
+	if isFull || rand.IntN(100) < condition.LossPercent {
 		s.droppedCount.Add(1)
 		return
 	}
@@ -141,38 +184,21 @@ func (s *Shaper) scheduleFrame(frame []byte, destination netip.Addr) {
 	s.bytes = s.bytes.add(now, len(frame), state.limit.BytesPerSecond)
 	s.packets = s.packets.add(now, 1, state.limit.PacketsPerSecond)
 	queue.bandwidth = queue.bandwidth.add(now, len(frame), condition.BytesPerSecond)
-	select {
-	case queue.frames <- delayedFrame{bytes.Clone(frame), max(now, busyUntil) + condition.drawPropagationDelay()}:
-	default:
-		s.droppedCount.Add(1)
+	due := max(now, busyUntil) + condition.drawPropagationDelay()
+	if due == now && len(queue.frames) == 0 {
+		s.interceptor.sendFrame(frame)
+	} else {
+		queue.frames = append(queue.frames, delayedFrame{bytes.Clone(frame), due})
 	}
 }
 
 func (s *Shaper) getQueue(name string) *frameQueue {
-	queue := s.queues[name]
+	queue := s.queueByName[name]
 	if queue == nil {
-		queue = &frameQueue{frames: make(chan delayedFrame, maxDelayedFrameCount)}
-		s.queues[name] = queue
-		s.goroutines.Go(func() error {
-			s.sendFrames(queue.frames)
-			return nil
-		})
+		queue = &frameQueue{}
+		s.queues, s.queueByName[name] = append(s.queues, queue), queue
 	}
 	return queue
-}
-
-func (s *Shaper) sendFrames(frames <-chan delayedFrame) {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case frame := <-frames:
-			if remaining := frame.due - clock.Now(); remaining > 0 && clock.Sleep(s.ctx, remaining) != nil {
-				return
-			}
-			s.interceptor.sendFrame(frame.data)
-		}
-	}
 }
 
 // TakeUsage returns the dropped packets since its last call, and the total time that packets waited for a link.
@@ -182,6 +208,6 @@ func (s *Shaper) TakeUsage() (droppedCount int64, queueTime time.Duration) {
 
 // Close ends the faults, and drops the packets in flight.
 func (s *Shaper) Close() error {
-	s.cancel()
-	return errors.Join(s.interceptor.close(), s.goroutines.Wait())
+	s.isClosed.Store(true)
+	return errors.Join(s.loop.Wait(), s.interceptor.close())
 }
