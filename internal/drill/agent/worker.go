@@ -23,6 +23,10 @@ const (
 	executeInWorker control.Method[workload.Operation, WorkerResult] = "Worker.Execute"
 )
 
+// heapBallastBytes is an unused allocation that makes garbage collections rare. A collection delays every operation of
+// a process with one thread, and that delay counts as latency; see journal/large-fleet-generator.md.
+const heapBallastBytes = 128 << 20
+
 // WorkerConfig is sent by an agent to its worker process.
 type WorkerConfig struct {
 	System      string
@@ -74,6 +78,8 @@ func RunWorkerProcess(ctx context.Context, systems []system.System) error {
 	if err != nil {
 		return err
 	}
+	ballast := make([]byte, heapBallastBytes)
+	defer runtime.KeepAlive(ballast)
 	worker := &workerService{ctx: ctx, systems: systems}
 	err = conn.Serve("Worker", worker)
 	if worker.host != nil {
