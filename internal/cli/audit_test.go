@@ -38,6 +38,7 @@ func waitForAuditRecords(t *testing.T, cell *celltest.Cell, expectedTexts ...str
 }
 
 func TestAuditLogNamesThePrincipal(t *testing.T) {
+	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1, TLS: true, Arguments: []string{"--log-level=error"}})
 	ctx, replica := celltest.NewContext(t), cell.Replicas[0]
 	adminFiles, workerFiles := cell.Authority.Issue("alice", pki.RoleOperator), cell.Authority.Issue("worker", pki.RoleClient)

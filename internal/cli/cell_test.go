@@ -89,6 +89,7 @@ func TestDevRejectsBusyPortAndChangedLayout(t *testing.T) {
 }
 
 func TestAccessRuleCommands(t *testing.T) {
+	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{TLS: true})
 	operator := runner.withFlags(celltest.BuildTLSArguments(cell.Authority.Issue("admin", pki.RoleOperator))...)
 	worker := runner.withFlags(celltest.BuildTLSArguments(cell.Authority.Issue("worker", pki.RoleClient))...)

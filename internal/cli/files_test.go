@@ -15,6 +15,7 @@ import (
 )
 
 func TestFileCommandsKeepExactBytes(t *testing.T) {
+	t.Parallel()
 	_, runner := startTestCell(t, celltest.Options{})
 	for _, content := range []string{"", "no newline", "\ufeff\x00\xff\r\n", strings.Repeat("x", wire.MaxFileSizeBytes)} {
 		change := runner.putFile("/d/a b", content)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestClientAndStatusFindAGatewayOnlyMember(t *testing.T) {
+	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	writer := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
 	gateway, err := cell.AddGateway(celltest.NewContext(t), localcell.Addresses{})

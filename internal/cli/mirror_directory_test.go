@@ -115,6 +115,7 @@ func TestMirrorRepairsLocalChanges(t *testing.T) {
 }
 
 func TestMirrorRetentionHoldsAcrossRuns(t *testing.T) {
+	t.Parallel()
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	directory := t.TempDir()
 	r.putFile("/tree/password", "secret")

@@ -168,6 +168,7 @@ func testMirrorAfterPowerLoss(t *testing.T, ext4Feature string) {
 }
 
 func TestMirrorRepairsItsDataLinkAtStart(t *testing.T) {
+	t.Parallel()
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	r.putFile("/tree/b", "right")
 	root, err := os.OpenRoot(t.TempDir())

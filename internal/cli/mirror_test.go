@@ -81,6 +81,7 @@ func TestMirrorLinkShowsOneRevisionDuringFailovers(t *testing.T) {
 }
 
 func TestMirrorResumesAndSkipsStatesThatNoFileSystemHolds(t *testing.T) {
+	t.Parallel()
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	directory := t.TempDir()
 	revision := r.putFile("/a", "1").Revision

@@ -207,6 +207,7 @@ func TestGuardedImportShrinksAFileAboveTheStorageQuota(t *testing.T) {
 }
 
 func TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt(t *testing.T) {
+	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
 	session, err := connection.NewSession(ctx)
@@ -318,6 +319,7 @@ func TestPublishingTranscripts(t *testing.T) {
 }
 
 func TestAtomicImportOfMoreFilesThanAGuardCanList(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("the test creates over 16,384 files")
 	}

@@ -49,6 +49,7 @@ func (r commandRunner) requireProgress(changedFiles, unchangedFiles int, argumen
 }
 
 func TestTreeRoundTripAndRerun(t *testing.T) {
+	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{InjectsFaults: true})
 	files := map[string]string{"empty": "", ".hidden": "\x00\xff", `a b/ü\$(x)`: "name"}
 	for index := range 2500 {

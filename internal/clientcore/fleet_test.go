@@ -188,6 +188,7 @@ func TestSessionsSurvivePausesBehindAPacketLimit(t *testing.T) {
 
 // Gateways start a quarter of the handshakes while they have no primary.
 func TestEveryClientRenewsWithinOneLeaseOfAReconnectStorm(t *testing.T) {
+	t.Parallel()
 	const outage = 30 * time.Second
 	for _, survivorCount := range []int{0, 2} {
 		f := newFleet(*fleetSeed, stormSize, 0)

@@ -187,6 +187,7 @@ func runWithLoadBalancers(t *testing.T, test func(t *testing.T, m *balancedCell,
 }
 
 func TestSessionsBehindLoadBalancersSurviveTheFaultOfAMinority(t *testing.T) {
+	t.Parallel()
 	for _, earlierOutage := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("earlier outage of ", earlierOutage), func(t *testing.T) {
 			runWithLoadBalancers(t, func(t *testing.T, m *balancedCell, lease time.Duration, startFault func(*balancedCell)) {
@@ -204,6 +205,7 @@ func TestSessionsBehindLoadBalancersSurviveTheFaultOfAMinority(t *testing.T) {
 
 // The cell leaves each session one lease after an outage.
 func TestClientsBehindLoadBalancersReachAMajorityWithinTheirLeaseAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	const outage = 25 * time.Second
 	runWithLoadBalancers(t, func(t *testing.T, m *balancedCell, lease time.Duration, startFault func(*balancedCell)) {
 		t.Helper()

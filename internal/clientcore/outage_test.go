@@ -51,6 +51,7 @@ func isolateGateway(g *modelGateway, _ time.Duration) {
 
 // The cell leaves each session one lease after an outage.
 func TestEveryClientReachesAMajorityWithinItsLeaseAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for majorityName, majorityFault := range majorityFaults {
 		for firstName, firstFault := range minorityFaults {
 			for secondName, secondFault := range minorityFaults {

@@ -151,6 +151,7 @@ func (h *tierHost) IsAcknowledged(index int) bool { return h.sockets[index].isOp
 var voterConfig = PoolConfig{Endpoints: []string{"r0", "r1", "r2"}, UsesTLS: true}
 
 func TestFleetFollowsTheGatewayOnlyMembers(t *testing.T) {
+	t.Parallel()
 	const clientCount = 6000
 	m := newTier(10)
 	m.startClients(clientCount, voterConfig)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestResumedWatchOmitsNoEventOfADamagedHistory(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 1)
 	createEveryKind(h)
 	for _, floor := range []uint64{10, 20} { // A cold start leaves revisions without events too.
@@ -40,6 +41,7 @@ func isCorrectOrUnavailable(h *harness, damaged kv.Store, request *wire.Request)
 }
 
 func TestSessionsFromADamagedStoreAreCorrectOrFail(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 1)
 	createEveryKind(h)
 	h.openSession("second")
@@ -56,6 +58,7 @@ func TestSessionsFromADamagedStoreAreCorrectOrFail(t *testing.T) {
 }
 
 func TestListedLockIsCorrectOrFails(t *testing.T) {
+	t.Parallel()
 	h, request := newHarness(t, 1), newRequest(&wire.ListLocks{Path: "/"})
 	h.requireSuccess(
 		newRequest(&wire.Acquire{Path: "/delayed", SessionId: h.openSession("crashed"), LockDelayMs: 60_000}))

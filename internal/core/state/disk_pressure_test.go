@@ -29,6 +29,7 @@ func (h *harness) countStoredBytes() (totalBytes int) {
 }
 
 func TestNoRequestGrowsTheStateWithoutBoundOnExhaustedDisks(t *testing.T) {
+	t.Parallel()
 	const requestCount, sessionID = 4000, 1
 	getPath := func(number uint64) string { return fmt.Sprintf("/%0200d", number) }
 	operations := map[string]func(number uint64) proto.Message{
@@ -115,6 +116,7 @@ func TestNoRequestGrowsTheStateWithoutBoundOnExhaustedDisks(t *testing.T) {
 }
 
 func TestRemovalsThatFreeSpaceNeedNoAllowance(t *testing.T) {
+	t.Parallel()
 	const fileCount = 2500
 	h := newHarness(t, 0)
 	sessionID := h.openSession("user")

@@ -30,6 +30,7 @@ const (
 //
 // -rewrite adds the lines of a new case, or accepts an intended change of the last two columns.
 func TestGoldenChecksums(t *testing.T) {
+	t.Parallel()
 	succeededOperations := map[string]bool{}
 	datadriven.RunTest(t, "testdata/golden_checksums", func(t *testing.T, step *datadriven.TestData) string {
 		t.Helper()

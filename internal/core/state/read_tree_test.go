@@ -75,6 +75,7 @@ func changeRandomFiles(t *rapid.T, h *harness, root string, files map[string]uin
 }
 
 func TestCompleteCopyEqualsTheSubtreeAtItsRevision(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHarness(t, 1000)
 		h.tx.Bounds.WatchSegmentBytes = rapid.SampledFrom([]uint64{300, 1 << 20}).Draw(t, "segment bytes")

@@ -102,6 +102,7 @@ func TestFullDisksRefuseNoSessionCloseOrCancellation(t *testing.T) {
 }
 
 func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, 0)
 	var requests []*wire.Request
 	for number := range 32_000 {
@@ -183,6 +184,7 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 }
 
 func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
+	t.Parallel()
 	for _, pressure := range []logwire.DiskPressure{logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
 		t.Run(pressure.String(), func(t *testing.T) {
 			h := newHarness(t, 0)
