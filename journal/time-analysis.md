@@ -33,6 +33,7 @@ Times are those of the typical write unless noted, in ms.
 | 6,000 operations a second on the same cores | The machine's CPU, 1.92 of 2 cores, and the generator | |
 | One core for the workers, another for a replica | The workers' CPU and the generator, with a lag of 1,149 at p99 | Reads: 820 `client`, 855 `pacing` and 878 `network` of 2,650 |
 | 3,000 workers, and a queueing discipline of 5,000 packets a second for each replica | A replica's link, with 165 in its send queue | |
+| 1,500 workers and `limitlink all packets=2500` | A replica's link, and not the generator | 301 `pacing` of 344 |
 | `limitdisk all syncs=30` | A replica's disk | 42 `sync` of 44 |
 | `slownode` of a backup, 30% | That backup's CPU. Its clients have a p99 of 73, and the others 6 and 10 | Slowest 1%: 68 `queue` of 71 |
 | `limitcpu 50` | A replica's CPU | Slowest 1%: 97 `quorum` of 133 |
@@ -54,7 +55,7 @@ The third row shows a limit. A starved client reads its replies late, and that t
 
 Alternating runs without timing and with every operation timed could not show the difference: on a shared machine, the cell used 2.5-3.0 and 2.3-3.2
 cores in three runs each. The table therefore gives the share of the samples of `perf record -g` whose stack has a function of the feature. Each column is one
-run of `rookline` with `workers=600 load=3 fault=none`, with all processes on two cores. It omits the allocation of the call's times, and the 15 bytes on the wire.
+run of `rookline` with `workers=600 load=3 fault=none`, with all processes on two cores. It omits the allocation of the call's times, and its bytes on the wire.
 
 | Share of the run's CPU time | One operation in 16 | Every operation |
 |---|---|---|

@@ -83,8 +83,21 @@ func (p page) ListUsageRows() (rows []usageRow) {
 	return append(rows, workerRows...)
 }
 
-// LayOutSparklines scales each column to its highest value.
-func (p page) LayOutSparklines() sparklineTable {
+// LayOutSparklines returns a table for the machines and one for the processes, which need different scales.
+func (p page) LayOutSparklines() (tables []sparklineTable) {
+	for _, isProcess := range []bool{false, true} {
+		group := slices.DeleteFunc(slices.Clone(p.UsageTimeline.Series), func(series TimelineSeries) bool {
+			return series.IsProcess != isProcess
+		})
+		if len(group) > 0 {
+			tables = append(tables, p.newSparklineTable(group))
+		}
+	}
+	return tables
+}
+
+// newSparklineTable scales each column to its highest value.
+func (p page) newSparklineTable(group []TimelineSeries) sparklineTable {
 	start, end := p.Chart.getX(p.MeasuredPhase.StartMs), p.Chart.getX(p.MeasuredPhase.EndMs)
 	table := sparklineTable{MeasuredX: start, MeasuredWidth: roundCoordinate(end - start), Metrics: []sparklineMetric{
 		{"Busy cores", "user", (*Usage).GetBusyCores, 1},
@@ -98,11 +111,11 @@ func (p page) LayOutSparklines() sparklineTable {
 	}}
 	for index := range table.Metrics {
 		metric := &table.Metrics[index]
-		for _, series := range p.UsageTimeline.Series {
+		for _, series := range group {
 			metric.Top = max(metric.Top, metric.findPeak(series.Points))
 		}
 	}
-	for _, series := range p.UsageTimeline.Series {
+	for _, series := range group {
 		row := sparklineRow{Name: series.Name}
 		for _, metric := range table.Metrics {
 			row.Cells = append(row.Cells, p.plotSparkline(&metric, series.Points))

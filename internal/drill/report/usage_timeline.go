@@ -22,16 +22,18 @@ type UsageTimeline struct {
 
 // TimelineSeries describes a machine, a process, or the mean or maximum of a group.
 type TimelineSeries struct {
-	Name   string  `json:"name"`
-	Points []Usage `json:"points"`
+	Name      string  `json:"name"`
+	IsProcess bool    `json:"is_process"`
+	Points    []Usage `json:"points"`
 }
 
 // seriesGroup holds series of one kind, with the names to show.
 type seriesGroup struct {
-	noun     string
-	maxCount int
-	names    []string
-	series   []*history.UsageSeries
+	noun      string
+	maxCount  int
+	isProcess bool
+	names     []string
+	series    []*history.UsageSeries
 }
 
 func (g *seriesGroup) add(name string, series *history.UsageSeries) {
@@ -40,7 +42,7 @@ func (g *seriesGroup) add(name string, series *history.UsageSeries) {
 
 func groupSeries(run *history.Run) []*seriesGroup {
 	memberMachines := &seriesGroup{noun: "member machines", maxCount: maxMemberSeries}
-	processes := &seriesGroup{noun: "processes", maxCount: maxMemberSeries}
+	processes := &seriesGroup{noun: "processes", maxCount: maxMemberSeries, isProcess: true}
 	workerMachines := &seriesGroup{noun: "worker machines", maxCount: maxWorkerSeries}
 	for index := range run.Machines {
 		machine := &run.Machines[index]
@@ -71,13 +73,13 @@ func newUsageTimeline(run *history.Run) UsageTimeline {
 		if count := len(group.series); count > group.maxCount {
 			means, maximums := combineOverTime(group.series)
 			timeline.Series = append(timeline.Series,
-				TimelineSeries{fmt.Sprintf("mean of %d %s", count, group.noun), means},
-				TimelineSeries{fmt.Sprintf("maximum of %d %s", count, group.noun), maximums})
+				TimelineSeries{fmt.Sprintf("mean of %d %s", count, group.noun), group.isProcess, means},
+				TimelineSeries{fmt.Sprintf("maximum of %d %s", count, group.noun), group.isProcess, maximums})
 			continue
 		}
 		for index, name := range group.names {
 			points, _ := combineOverTime(group.series[index : index+1])
-			timeline.Series = append(timeline.Series, TimelineSeries{name, points})
+			timeline.Series = append(timeline.Series, TimelineSeries{name, group.isProcess, points})
 		}
 	}
 	return timeline

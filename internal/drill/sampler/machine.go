@@ -2,7 +2,6 @@ package sampler
 
 import (
 	"math"
-	"os"
 
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
@@ -29,9 +28,9 @@ func (s *Sampler) measureMachine() history.Counters {
 		current[history.MemoryStallTime] = int64(pressure.Some.Total / 1000)
 	}
 	used := s.measureSharedIncrease("machine", current)
-	self, err := proc.Proc(os.Getpid())
+	self, err := proc.Self()
 	if err == nil {
-		used.Add(s.measureNetwork(self, readNetworkNamespace(self.PID)))
+		used.Add(s.measureNetwork(self))
 	}
 	return used
 }

@@ -2,8 +2,6 @@ package sampler
 
 import (
 	"encoding/binary"
-	"fmt"
-	"os"
 
 	"github.com/mdlayher/netlink"
 	"github.com/prometheus/procfs"
@@ -22,21 +20,13 @@ const (
 	queueLengthOffset   = 28
 )
 
-func formatNamespacePath(processID int) string { return fmt.Sprintf("/proc/%d/ns/net", processID) }
-
-// readNetworkNamespace returns an identifier of the namespace, or "" if the process has exited.
-func readNetworkNamespace(processID int) string {
-	namespace, _ := os.Readlink(formatNamespacePath(processID))
-	return namespace
-}
-
-// measureNetwork returns the traffic of the network namespace of process since the previous sample. It counts only
+// measureNetwork returns the traffic of the network namespace of self since the previous sample. It counts only
 // the busiest interface, because a packet through a tunnel or a bridge passes several.
-func (s *Sampler) measureNetwork(process procfs.Proc, namespace string) (used history.Counters) {
+func (s *Sampler) measureNetwork(self procfs.Proc) (used history.Counters) {
 	countPackets := func(c history.Counters) int64 { return c[history.ReceivedPackets] + c[history.SentPackets] }
-	interfaces, _ := process.NetDev() // The process may have exited.
+	interfaces, _ := self.NetDev() // A failure leaves the list empty.
 	for name, line := range interfaces {
-		traffic := s.measureSharedIncrease(namespace+" interface "+name, history.Counters{
+		traffic := s.measureSharedIncrease("interface "+name, history.Counters{
 			history.ReceivedBytes: int64(line.RxBytes), history.SentBytes: int64(line.TxBytes),
 			history.ReceivedPackets: int64(line.RxPackets), history.SentPackets: int64(line.TxPackets),
 			history.DroppedPackets: int64(line.RxDropped + line.TxDropped),
@@ -45,31 +35,22 @@ func (s *Sampler) measureNetwork(process procfs.Proc, namespace string) (used hi
 			used = traffic
 		}
 	}
-	snmp, err := process.Snmp()
+	snmp, err := self.Snmp()
 	if err == nil && snmp.RetransSegs != nil {
 		current := history.Counters{history.Retransmissions: int64(*snmp.RetransSegs)}
-		used.Add(s.measureSharedIncrease(namespace+" tcp", current))
+		used.Add(s.measureSharedIncrease("tcp", current))
 	}
-	queuedCount, droppedCount, err := readSendQueues(process.PID)
+	queuedCount, droppedCount, err := readSendQueues()
 	if err == nil {
-		used.Add(s.measureSharedIncrease(namespace+" queues", history.Counters{history.DroppedPackets: droppedCount}))
+		used.Add(s.measureSharedIncrease("queues", history.Counters{history.DroppedPackets: droppedCount}))
 		used[history.SendQueueTime] = queuedCount * s.elapsed.Milliseconds()
 	}
 	return used
 }
 
-// readSendQueues sums the root queueing disciplines in the network namespace of a process. /proc does not have them.
-func readSendQueues(processID int) (queuedCount, droppedCount int64, err error) {
-	var config netlink.Config
-	if processID != os.Getpid() {
-		namespace, err := os.Open(formatNamespacePath(processID))
-		if err != nil {
-			return 0, 0, err
-		}
-		defer namespace.Close()
-		config.NetNS = int(namespace.Fd())
-	}
-	conn, err := netlink.Dial(unix.NETLINK_ROUTE, &config)
+// readSendQueues sums the root queueing disciplines, which /proc does not have.
+func readSendQueues() (queuedCount, droppedCount int64, err error) {
+	conn, err := netlink.Dial(unix.NETLINK_ROUTE, nil)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -2,7 +2,6 @@ package sampler
 
 import (
 	"math"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -31,10 +30,6 @@ func (s *Sampler) measureProcess(processID int) history.Counters {
 		history.CoreWaitTime: readCoreWaitTime(processID).Milliseconds(),
 	}
 	used, _ := s.measureIncrease("process "+strconv.Itoa(processID), current)
-	namespace := readNetworkNamespace(processID)
-	if namespace != "" && namespace != readNetworkNamespace(os.Getpid()) {
-		used.Add(s.measureNetwork(process, namespace))
-	}
 	return used
 }
 

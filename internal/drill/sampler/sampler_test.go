@@ -65,7 +65,7 @@ func TestSamplesMachineAndProcess(t *testing.T) {
 }
 
 func TestReadsSendQueues(t *testing.T) {
-	_, _, err := readSendQueues(os.Getpid())
+	_, _, err := readSendQueues()
 	require.NoError(t, err)
 }
 
