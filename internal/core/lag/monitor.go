@@ -17,25 +17,37 @@ const (
 type Monitor struct {
 	sampleIndex uint64
 	sampledAt   time.Duration
-	isCurrent   bool
-	isStale     bool
+	// wasApplied says that sampleIndex was already applied at sampledAt.
+	wasApplied bool
+	// lag is the duration of the previous sample, or the age of the current one if that is greater.
+	lag       time.Duration
+	isCurrent bool
+	isStale   bool
 }
 
 // Measure takes the member's progress. The member learns of commitIndex at least once in each reportInterval.
 func (m *Monitor) Measure(now time.Duration, appliedIndex, commitIndex uint64, reportInterval time.Duration) {
 	waited := now - m.sampledAt
+	m.lag = max(m.lag, waited)
 	if waited > maxApplyLag {
 		m.isCurrent, m.isStale = false, m.isStale || waited > staleApplyLag
 	}
 	if appliedIndex >= m.sampleIndex {
 		m.isCurrent = m.isCurrent || m.sampleIndex != 0 && waited <= recoveredApplyLag+reportInterval
 		m.isStale = waited > staleApplyLag
-		m.sampleIndex, m.sampledAt = commitIndex, now
+		m.lag = waited
+		if m.sampleIndex == 0 || m.wasApplied {
+			m.lag = 0
+		}
+		m.sampleIndex, m.sampledAt, m.wasApplied = commitIndex, now, appliedIndex >= commitIndex
 	}
 }
 
 // IsLagging reports whether the state is too far behind to serve requests promptly.
 func (m *Monitor) IsLagging() bool { return !m.isCurrent }
+
+// GetLag returns the recent time from learning of a commit until it was applied.
+func (m *Monitor) GetLag() time.Duration { return m.lag }
 
 // IsStale reports whether the state is seconds behind.
 func (m *Monitor) IsStale() bool { return m.isStale }

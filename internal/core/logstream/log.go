@@ -36,7 +36,7 @@ func MeasureEntries(entries ...logwire.CommittedEntry) (sizeBytes int) {
 	return sizeBytes
 }
 
-// Log is the committed log of one start of a member, with the latest confirmed checksum and configuration. The newest
+// Log is the committed log of one start of a member, with the latest confirmed checksum, configuration and directory. The newest
 // entries are in memory, because they are passed on before they are stored. A reader never delays the log's
 // truncation: one that has fallen behind FirstIndex needs a snapshot.
 type Log struct {
@@ -54,6 +54,7 @@ type Log struct {
 	confirmed             *peerwire.ConfirmedState
 	configuration         *peerwire.StreamConfiguration
 	configurationChecksum uint64
+	directory             *peerwire.TreeDirectory
 }
 
 // NewLog returns a log that ends at last, up to which stored is committed. Each call of startRead must be followed by
@@ -181,3 +182,9 @@ func (l *Log) SetConfiguration(configuration *peerwire.StreamConfiguration) {
 func (l *Log) Configuration() (configuration *peerwire.StreamConfiguration, checksum uint64) {
 	return l.configuration, l.configurationChecksum
 }
+
+// SetDirectory replaces the directory, which must be immutable.
+func (l *Log) SetDirectory(directory *peerwire.TreeDirectory) { l.directory = directory }
+
+// Directory returns the result of SetDirectory, or nil.
+func (l *Log) Directory() *peerwire.TreeDirectory { return l.directory }

@@ -195,7 +195,7 @@ func (p *Publisher) sendPage(c *child, entries []logwire.CommittedEntry) {
 	for _, entry := range entries {
 		page.Entries = append(page.Entries, &peerwire.StreamEntry{Term: entry.Term, Payload: entry.Payload})
 	}
-	p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, LogPage: page})
+	p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, IsForChild: true, LogPage: page})
 	c.sentAt = p.now
 	if len(entries) > 0 {
 		last, sizeBytes := entries[len(entries)-1], MeasureEntries(entries...)
@@ -221,8 +221,13 @@ func (p *Publisher) sendStatus(c *child, announcements Announcements) {
 		if c.subscription.ConfigurationChecksum != p.log.configurationChecksum {
 			status.Configuration = p.log.configuration
 		}
+		// An empty subscriber needs the directory with its first status, to ask a gateway for the snapshot.
+		known := c.subscription.DirectoryChecksum
+		if known != p.log.directory.GetChecksum() && (c.isStreaming() || known == 0) {
+			status.Directory = p.log.directory
+		}
 	} else {
 		status.Genesis = p.genesis
 	}
-	p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, ParentStatus: status})
+	p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, IsForChild: true, ParentStatus: status})
 }

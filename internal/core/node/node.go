@@ -61,6 +61,8 @@ type Node struct {
 	// detachedHeartbeatAt is when a heartbeat last arrived while replica was nil.
 	detachedHeartbeatAt time.Duration
 
+	directories directories
+
 	gateway *gateway.Gateway
 	router  *router.Router
 	view    router.View
@@ -158,6 +160,7 @@ func (n *Node) Flush() {
 		n.flushRouterAndCore()
 	}
 	if n.replica != nil {
+		n.updateDirectory()
 		n.serveChildren()
 		n.replica.dispatchBatches()
 	}

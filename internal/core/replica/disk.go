@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,7 +45,11 @@ func Open(
 	getTime func() time.Duration,
 ) (*Core, *state.Machine, error) {
 	log, isNew := newRecordedLog(disk.Log(), options.Continuity), disk.Identity() == nil
-	identity, err := LoadIdentity(disk, options.Name, options.Random)
+	initial := &peerwire.Identity{Name: options.Name}
+	if isNew {
+		initial.RaftId = consensus.NewRandomID(options.Random)
+	}
+	identity, err := LoadIdentity(disk, initial)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -121,19 +124,23 @@ func saveIdentity(disk Disk, identity *peerwire.Identity) error {
 	return nil
 }
 
-// LoadIdentity returns the identity of the member called name, and stores a new one in an empty data directory.
-func LoadIdentity(disk Disk, name string, random *rand.Rand) (*peerwire.Identity, error) {
+// LoadIdentity returns the stored identity, which must have the name and the role of initial. It stores initial in an
+// empty data directory.
+func LoadIdentity(disk Disk, initial *peerwire.Identity) (*peerwire.Identity, error) {
 	stored := disk.Identity()
 	if stored == nil {
-		identity := &peerwire.Identity{Name: name, RaftId: consensus.NewRandomID(random)}
-		return identity, saveIdentity(disk, identity)
+		return initial, saveIdentity(disk, initial)
 	}
 	identity, err := decodeIdentity(stored)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if identity.Name != name {
-		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, name)
+	case identity.Name != initial.Name:
+		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, initial.Name)
+	case identity.IsSubscriber && !initial.IsSubscriber:
+		return nil, errors.New("the data directory was created with --role gateway: set that, or use an empty one")
+	case initial.IsSubscriber && !identity.IsSubscriber:
+		return nil, errors.New("the data directory was created without --role gateway: omit that, or use an empty one")
 	}
 	return identity, nil
 }

@@ -21,7 +21,7 @@ func (r *Router) stepChild(peer string, message *peerwire.PeerMessage) {
 	case message.ReadIndexRequest != nil:
 		r.enqueueChildRead(peer, message.ReadIndexRequest)
 	case message.RelayRequest != nil:
-		r.receiveRelayRequest(peer, message.RelayRequest)
+		r.receiveRelayRequest(peer, message)
 	case r.view.Primary == "":
 		r.routeEpoch++ // The route can return unchanged, and the dropped commands are then still due.
 	case message.CommandBatch != nil:
@@ -72,7 +72,7 @@ func (r *Router) answerChildren(group readGroup) []*Call {
 			}
 			reply.Checksum = &checksum
 		}
-		r.effects.Send(call.relayingPeer, &peerwire.PeerMessage{ReadIndexReply: reply})
+		r.effects.Send(call.relayingPeer, &peerwire.PeerMessage{ReadIndexReply: reply, IsForChild: true})
 		return true
 	})
 }

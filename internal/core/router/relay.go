@@ -3,18 +3,18 @@ package router
 import (
 	"slices"
 
-	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
 // that gateway bound their number.
-func (r *Router) receiveRelayRequest(peer string, batch *logwire.CommandBatch) {
+func (r *Router) receiveRelayRequest(peer string, message *peerwire.PeerMessage) {
+	batch := message.RelayRequest
 	for _, command := range batch.Commands {
 		done := func(response *wire.Response) {
 			reply := &peerwire.RelayReply{GatewayNonce: batch.GatewayNonce, Token: command.Token, Response: response}
-			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply})
+			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply, IsForChild: message.IsForParent})
 		}
 		if request := command.Request.GetAdminister(); request != nil && r.target.Primary == r.name {
 			r.effects.Administer(request, done)

@@ -231,7 +231,7 @@ func (r *Router) Step(peer string, message *peerwire.PeerMessage) {
 	case message.RelayReply.GetGatewayNonce() == r.nonce:
 		r.receiveRelayReply(peer, message.RelayReply)
 	case message.RelayRequest != nil && r.target.Primary == r.name:
-		r.receiveRelayRequest(peer, message.RelayRequest)
+		r.receiveRelayRequest(peer, message)
 	}
 }
 

@@ -10,6 +10,7 @@
 //	files, locks  files and transactions; claims, queues and their history
 //	sessions      leases and ownership
 //	access        access rules and quotas
+//	registry      the subscribers of the cell
 //	txn           the header, and the writes, events and work of the current entry
 //	codec, slab   the encoding of records; memory without pointers
 //

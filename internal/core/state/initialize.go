@@ -57,6 +57,7 @@ func (m *Machine) initialize(entry *logwire.Initialize) {
 			m.removeSession(ended)
 			m.tx.DiscardEvents()
 		}
+		m.registry.RemoveAll()
 		h.Revision++
 	} else if entry.ReplacesCell && m.tx.HasFormat5() {
 		h.GrantsResumeAt = h.LeaseClock + wire.MaxSessionLease + wire.MaxLockDelay

@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
 	"github.com/rookline/lockcell/internal/core/state/locks"
+	"github.com/rookline/lockcell/internal/core/state/registry"
 	"github.com/rookline/lockcell/internal/core/state/results"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/txn"
@@ -84,6 +85,7 @@ type Machine struct {
 	locks    *locks.Table
 	groups   *groups.Table
 	results  *results.Table
+	registry *registry.Table
 
 	// The remaining fields belong to the goroutine that calls Apply.
 	decoder logwire.EntryDecoder
@@ -123,6 +125,9 @@ func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 
 // Position describes the state that Apply last committed. No later read observes an older state.
 func (m *Machine) Position() Position { return m.committed.Load().position }
+
+// GetSubscribers returns the registered subscribers.
+func (m *Machine) GetSubscribers() *registry.Listing { return m.registry.GetListing() }
 
 // NewestIndex returns the last entry that Apply has begun. No earlier read has observed a later one.
 func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
@@ -182,6 +187,9 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
+		if batch.Registration != nil {
+			m.registry.Register(batch.Registration)
+		}
 		m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
 	}
 	if !m.tx.HasFormat3() {
@@ -190,6 +198,7 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 		m.performExpiryBatch(commandCount, !body.DefersDueWork)
 	}
 	m.groups.ScanNewShards()
+	m.registry.RemoveExpired()
 	if !m.tx.IsRefusingGrowth() {
 		m.tx.ResetGrowthAllowances()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
 	"github.com/rookline/lockcell/internal/core/state/locks"
+	"github.com/rookline/lockcell/internal/core/state/registry"
 	"github.com/rookline/lockcell/internal/core/state/results"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/txn"
@@ -35,7 +36,7 @@ func Open(store kv.Store) (*Machine, error) {
 func newMachine(store kv.Store, tx *txn.Txn) *Machine {
 	m := &Machine{store: store, tx: tx, deferredRemovals: map[uint64]*removal{}}
 	m.acl, m.quotas = access.NewRuleTable(tx), access.NewQuotaTable(tx)
-	m.sessions = sessions.NewTable(tx, m.quotas)
+	m.sessions, m.registry = sessions.NewTable(tx, m.quotas), registry.NewTable(tx)
 	m.locks = locks.NewTable(tx, m.acl, m.quotas, m.sessions)
 	m.groups = groups.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks)
 	m.locks.SetObserver(m.groups)
@@ -54,7 +55,8 @@ func (m *Machine) loadTables() error {
 	sessionLoad, lockLoad, resultLoad := sessions.NewLoader(m.sessions), locks.NewLoader(m.locks),
 		results.NewLoader(m.results)
 	err := codec.RunInParallel(
-		sessionLoad.LoadLeases, lockLoad.LoadLocks, sessionLoad.LoadSessions, resultLoad.LoadResults, m.acl.Load)
+		sessionLoad.LoadLeases, lockLoad.LoadLocks, sessionLoad.LoadSessions, resultLoad.LoadResults, m.acl.Load,
+		m.registry.Load)
 	if err != nil {
 		return err
 	}

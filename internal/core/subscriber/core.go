@@ -48,6 +48,8 @@ type Effects interface {
 // Options are the operator's settings for one subscriber.
 type Options struct {
 	Name, Zone string
+	// The addresses are those at which other members and clients reach this one.
+	PeerAddress, ClientAddress, HTTPAddress string
 	// Voters maps names to peer addresses, until a parent has sent the membership.
 	Voters map[string]string
 	Timing timing.Settings
@@ -72,13 +74,14 @@ type Core struct {
 	// minGeneration is that of the latest cell that this process has belonged to.
 	minGeneration uint64
 
-	members   members
-	parents   topology.Selector
-	parent    topology.Parent
-	stream    stream
-	log       *logstream.Log
-	storedLog raftlog.Log
-	load      snapshotLoad
+	members      members
+	registration registration
+	parents      topology.Selector
+	parent       topology.Parent
+	stream       stream
+	log          *logstream.Log
+	storedLog    raftlog.Log
+	load         snapshotLoad
 
 	delivery delivery
 	applied  apply.Tracker
@@ -136,6 +139,7 @@ func (c *Core) Flush() {
 		c.measureLag()
 	}
 	c.updateView()
+	c.maybeRegister()
 }
 
 // NextWakeup returns the time at which Flush is due without further input.

@@ -24,7 +24,7 @@ const maxDelayHeartbeats = 3
 func Open(
 	disk replica.Disk, options Options, effects Effects, getTime func() time.Duration,
 ) (*Core, *state.Machine, error) {
-	identity, err := replica.LoadIdentity(disk, options.Name, options.Random)
+	identity, err := replica.LoadIdentity(disk, &peerwire.Identity{Name: options.Name, IsSubscriber: true})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -29,7 +29,7 @@ func (e *ReplacementError) Unwrap() error { return e.error }
 func (c *Core) receiveGenesis(peer string, genesis *peerwire.Genesis) {
 	switch own := c.identity.Genesis; {
 	case own == nil && genesis.Generation >= c.minGeneration:
-		identity := &peerwire.Identity{Name: c.identity.Name, RaftId: c.identity.RaftId, Genesis: genesis}
+		identity := &peerwire.Identity{Name: c.identity.Name, IsSubscriber: true, Genesis: genesis}
 		c.stop(&consensus.AdoptionError{Identity: identity})
 	case own != nil && genesis.Generation > own.Generation && slices.Contains(genesis.AncestorIds, own.CellId):
 		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",

@@ -2,9 +2,9 @@ package subscriber
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/topology"
@@ -15,17 +15,17 @@ import (
 type members struct {
 	// configuration is the decoded one of the log, or nil.
 	configuration *peerwire.Configuration
-	// directory holds the zones of the voters, and the gateways.
-	directory []topology.Member
 	// all holds the voters and the gateways.
 	all []topology.Member
 }
 
-// SetDirectory reports the gateways of the cell, and the zones of its voters. Only the choice of a parent and of the
-// source of a snapshot depends on it.
-func (c *Core) SetDirectory(directory []topology.Member) {
-	c.members.directory = directory
-	c.updateCandidates()
+// receiveDirectory takes the directory of the parent. Only the choice of a parent and of a snapshot's source depends on it.
+func (c *Core) receiveDirectory(directory *peerwire.TreeDirectory) {
+	if directory.Checksum != c.log.Directory().GetChecksum() {
+		c.log.SetDirectory(directory)
+		c.updateCandidates()
+		c.stream.nextSubscriptionAt = 0 // The parent repeats the directory until it has the new checksum.
+	}
 }
 
 // receiveConfiguration takes the configuration of a parent that has confirmed confirmedIndex. It ignores an older
@@ -60,20 +60,11 @@ func (c *Core) updateCandidates() {
 			addressByName[member.Name] = member.PeerAddress
 		}
 	}
-	var all []topology.Member
-	for _, name := range slices.Sorted(maps.Keys(addressByName)) {
-		all = append(all, topology.Member{Name: name, PeerAddress: addressByName[name], IsVoter: true})
+	c.members.all = topology.ListMembers(addressByName, c.log.Directory())
+	c.parents.SetCandidates(topology.ListParents(c.describeSelf(), c.members.all))
+	for _, listed := range c.log.Directory().GetSubscribers() {
+		addressByName[listed.Name] = cmp.Or(addressByName[listed.Name], listed.PeerAddress)
 	}
-	for _, listed := range c.members.directory {
-		index := slices.IndexFunc(all, func(member topology.Member) bool { return member.Name == listed.Name })
-		if index >= 0 {
-			all[index].Zone = listed.Zone
-		} else if !listed.IsVoter {
-			all, addressByName[listed.Name] = append(all, listed), listed.PeerAddress
-		}
-	}
-	c.members.all = all
-	c.parents.SetCandidates(topology.ListParents(c.describeSelf(), all))
 	delete(addressByName, c.options.Name)
 	c.effects.SetPeers(addressByName)
 }

@@ -54,6 +54,9 @@ func (c *Core) followStatus(status *peerwire.ParentStatus) {
 	if status.Configuration != nil {
 		c.receiveConfiguration(status.Configuration, status.Confirmed.GetIndex())
 	}
+	if status.Directory != nil {
+		c.receiveDirectory(status.Directory)
+	}
 	c.checkHistory(status)
 	c.receiveConfirmedState(status.Confirmed)
 }
@@ -118,6 +121,7 @@ func (c *Core) sendSubscriptions() {
 	c.parents.VisitContacts(func(name string) {
 		subscription := &peerwire.Subscription{
 			Nonce: s.nonce, Sequence: s.sequence, ConfigurationChecksum: configurationChecksum,
+DirectoryChecksum: c.log.Directory().GetChecksum(),
 		}
 		if name == c.parent.Name {
 			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index

@@ -47,6 +47,9 @@ func (c *Core) HasVoterAsParent() bool {
 	return c.parent.Name != "" && c.parent.Distance != topology.GatewayInZone
 }
 
+// IsCaughtUp reports whether the state is a current one of the cell.
+func (c *Core) IsCaughtUp() bool { return !c.isStale() }
+
 // Parent returns the name of the member that supplies the log, or "".
 func (c *Core) Parent() string { return c.parent.Name }
 
@@ -58,7 +61,17 @@ func (c *Core) Status() *wire.ReplicaStatus {
 		Primary: c.view.Primary, Term: c.view.Term, CommitIndex: c.log.Last().Index,
 		AppliedIndex: position.Index, Revision: position.Revision, StateChecksum: position.Checksum,
 	}
+	isNameTaken := false
+	for _, member := range c.members.configuration.GetMembership().GetMembers() {
+		isNameTaken = isNameTaken || member.Name == c.options.Name
+		status.Members = append(status.Members, &wire.MemberStatus{
+			Name: member.Name, PeerAddress: member.PeerAddress, GatewayOnly: member.GatewayOnly,
+			Voter: member.VoterId != 0 && member.LearnerId == 0,
+		})
+	}
 	switch {
+	case isNameTaken:
+		status.Problem = "a member of the cell has this --name: choose another, or run `lockcell member remove`"
 	case status.CellId == 0:
 		status.Role, status.Problem = wire.RoleUninitialized, "no voter of a cell has answered"
 	case c.parent.Name == "" || c.parent.IsSilent:
@@ -71,5 +84,6 @@ func (c *Core) Status() *wire.ReplicaStatus {
 		status.Problem = "the gateway's state lags behind that of its parent " + c.parent.Name
 	}
 	status.Ready = status.Problem == ""
+	c.addRegistrationCondition(status)
 	return status
 }

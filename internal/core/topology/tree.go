@@ -23,8 +23,8 @@ const (
 
 // Member is a voter or a gateway. Members without a zone label share the zone "".
 type Member struct {
-	Name, PeerAddress, Zone string
-	IsVoter                 bool
+	Name, Zone string
+	IsVoter    bool
 }
 
 // Distance orders the members that a subscriber can use. A lower one is preferred.

@@ -301,9 +301,11 @@ func (x *Initialize) GetGeneration() uint64 {
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
 type CommandBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GatewayNonce  uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GatewayNonce uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
+	Commands     []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// An encoded Registration, which is stored as it is. It has no effect before state format 6.
+	Registration  []byte `protobuf:"bytes,3,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,125 @@ func (x *CommandBatch) GetCommands() []*Command {
 	return nil
 }
 
+func (x *CommandBatch) GetRegistration() []byte {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+// Registration describes a subscriber. It replaces the earlier one with the same name, and expires unless it is repeated.
+type Registration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	ClientAddress string                 `protobuf:"bytes,4,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The subscriber has caught up, so it can take clients and children.
+	IsReady bool `protobuf:"varint,6,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// The remaining fields are not part of a TreeDirectory.
+	Parent string `protobuf:"bytes,7,opt,name=parent,proto3" json:"parent,omitempty"`
+	// How long the subscriber took to apply what its parent had confirmed.
+	LagMs                uint32 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	SupportedStateFormat uint32 `protobuf:"varint,9,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Registration) Reset() {
+	*x = Registration{}
+	mi := &file_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registration) ProtoMessage() {}
+
+func (x *Registration) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registration.ProtoReflect.Descriptor instead.
+func (*Registration) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Registration) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Registration) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Registration) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *Registration) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *Registration) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *Registration) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *Registration) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *Registration) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Registration) GetSupportedStateFormat() uint32 {
+	if x != nil {
+		return x.SupportedStateFormat
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches the result to the gateway's pending call.
@@ -364,7 +485,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +497,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +510,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetToken() uint64 {
@@ -425,7 +546,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +558,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +571,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Caller) GetPrincipal() string {
@@ -497,10 +618,21 @@ const file_log_proto_rawDesc = "" +
 	"\rreplaces_cell\x18\x05 \x01(\bR\freplacesCell\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generationJ\x04\b\x02\x10\x03\"e\n" +
+	"generationJ\x04\b\x02\x10\x03\"\x89\x01\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
+	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xa3\x02\n" +
+	"\fRegistration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12%\n" +
+	"\x0eclient_address\x18\x04 \x01(\tR\rclientAddress\x12!\n" +
+	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x19\n" +
+	"\bis_ready\x18\x06 \x01(\bR\aisReady\x12\x16\n" +
+	"\x06parent\x18\a \x01(\tR\x06parent\x12\x15\n" +
+	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\x124\n" +
+	"\x16supported_state_format\x18\t \x01(\rR\x14supportedStateFormat\"|\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12+\n" +
 	"\x06caller\x18\x02 \x01(\v2\x13.lockcell.v1.CallerR\x06caller\x12.\n" +
@@ -527,23 +659,24 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_log_proto_goTypes = []any{
 	(DiskPressure)(0),    // 0: lockcell.v1.DiskPressure
 	(*Entry)(nil),        // 1: lockcell.v1.Entry
 	(*Initialize)(nil),   // 2: lockcell.v1.Initialize
 	(*CommandBatch)(nil), // 3: lockcell.v1.CommandBatch
-	(*Command)(nil),      // 4: lockcell.v1.Command
-	(*Caller)(nil),       // 5: lockcell.v1.Caller
-	(*wire.Request)(nil), // 6: lockcell.v1.Request
+	(*Registration)(nil), // 4: lockcell.v1.Registration
+	(*Command)(nil),      // 5: lockcell.v1.Command
+	(*Caller)(nil),       // 6: lockcell.v1.Caller
+	(*wire.Request)(nil), // 7: lockcell.v1.Request
 }
 var file_log_proto_depIdxs = []int32{
 	3, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
 	2, // 1: lockcell.v1.Entry.initialize:type_name -> lockcell.v1.Initialize
 	0, // 2: lockcell.v1.Entry.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	4, // 3: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
-	5, // 4: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
-	6, // 5: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
+	5, // 3: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
+	6, // 4: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
+	7, // 5: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -562,7 +695,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

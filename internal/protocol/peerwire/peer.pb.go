@@ -167,10 +167,14 @@ type PeerMessage struct {
 	Subscription *Subscription `protobuf:"bytes,90,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	IsForParent  bool          `protobuf:"varint,91,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"` // beside command_batch, relay_request or read_index_request
 	// From a parent to a subscriber.
-	ParentStatus  *ParentStatus `protobuf:"bytes,92,opt,name=parent_status,json=parentStatus,proto3" json:"parent_status,omitempty"`
-	LogPage       *LogPage      `protobuf:"bytes,93,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ParentStatus *ParentStatus `protobuf:"bytes,92,opt,name=parent_status,json=parentStatus,proto3" json:"parent_status,omitempty"`
+	LogPage      *LogPage      `protobuf:"bytes,93,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
+	// The receiver is a subscriber, which is reached on the connection that it has last used.
+	IsForChild bool `protobuf:"varint,94,opt,name=is_for_child,json=isForChild,proto3" json:"is_for_child,omitempty"`
+	// The first message of a stream that a subscriber has dialed.
+	SnapshotRequest *SnapshotRequest `protobuf:"bytes,95,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -357,6 +361,20 @@ func (x *PeerMessage) GetLogPage() *LogPage {
 	return nil
 }
 
+func (x *PeerMessage) GetIsForChild() bool {
+	if x != nil {
+		return x.IsForChild
+	}
+	return false
+}
+
+func (x *PeerMessage) GetSnapshotRequest() *SnapshotRequest {
+	if x != nil {
+		return x.SnapshotRequest
+	}
+	return nil
+}
+
 // Subscription asks a parent for its status, and optionally for its log. A subscriber repeats it, and a parent
 // forgets a subscriber that has stopped doing so.
 type Subscription struct {
@@ -375,8 +393,10 @@ type Subscription struct {
 	ConnectionCount uint32 `protobuf:"varint,7,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// Clients of the subscriber or of its children wait until their connections are accepted.
 	HasConnectionBacklog bool `protobuf:"varint,8,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That of the subscriber's TreeDirectory.
+	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -465,6 +485,13 @@ func (x *Subscription) GetHasConnectionBacklog() bool {
 	return false
 }
 
+func (x *Subscription) GetDirectoryChecksum() uint64 {
+	if x != nil {
+		return x.DirectoryChecksum
+	}
+	return 0
+}
+
 // ParentStatus is a parent's heartbeat.
 type ParentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +517,9 @@ type ParentStatus struct {
 	// Set if Subscription.configuration_checksum differs.
 	Configuration *StreamConfiguration `protobuf:"bytes,13,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Set if the subscriber belongs to no cell or to another one. Only the first three fields accompany it.
-	Genesis       *Genesis `protobuf:"bytes,14,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Genesis *Genesis `protobuf:"bytes,14,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// Set if Subscription.directory_checksum differs.
+	Directory     *TreeDirectory `protobuf:"bytes,15,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +652,75 @@ func (x *ParentStatus) GetGenesis() *Genesis {
 	return nil
 }
 
+func (x *ParentStatus) GetDirectory() *TreeDirectory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+// TreeDirectory is a hint about the members of the cell, which a voter builds and subscribers pass on.
+type TreeDirectory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset while the voter lacks the addresses of the Raft members.
+	Clients       *wire.MemberDirectory   `protobuf:"bytes,1,opt,name=clients,proto3" json:"clients,omitempty"`
+	Subscribers   []*logwire.Registration `protobuf:"bytes,2,rep,name=subscribers,proto3" json:"subscribers,omitempty"`
+	Checksum      uint64                  `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeDirectory) Reset() {
+	*x = TreeDirectory{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeDirectory) ProtoMessage() {}
+
+func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeDirectory.ProtoReflect.Descriptor instead.
+func (*TreeDirectory) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TreeDirectory) GetClients() *wire.MemberDirectory {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *TreeDirectory) GetSubscribers() []*logwire.Registration {
+	if x != nil {
+		return x.Subscribers
+	}
+	return nil
+}
+
+func (x *TreeDirectory) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // ConfirmedState is the checksum of the state after an entry, on which a voter and another replica have agreed.
 type ConfirmedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +733,7 @@ type ConfirmedState struct {
 
 func (x *ConfirmedState) Reset() {
 	*x = ConfirmedState{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +745,7 @@ func (x *ConfirmedState) String() string {
 func (*ConfirmedState) ProtoMessage() {}
 
 func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +758,7 @@ func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedState.ProtoReflect.Descriptor instead.
 func (*ConfirmedState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfirmedState) GetIndex() uint64 {
@@ -695,7 +793,7 @@ type StreamConfiguration struct {
 
 func (x *StreamConfiguration) Reset() {
 	*x = StreamConfiguration{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +805,7 @@ func (x *StreamConfiguration) String() string {
 func (*StreamConfiguration) ProtoMessage() {}
 
 func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +818,7 @@ func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamConfiguration.ProtoReflect.Descriptor instead.
 func (*StreamConfiguration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamConfiguration) GetIndex() uint64 {
@@ -750,7 +848,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +860,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +873,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogPage) GetStreamId() uint64 {
@@ -810,7 +908,7 @@ type StreamEntry struct {
 
 func (x *StreamEntry) Reset() {
 	*x = StreamEntry{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +920,7 @@ func (x *StreamEntry) String() string {
 func (*StreamEntry) ProtoMessage() {}
 
 func (x *StreamEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +933,7 @@ func (x *StreamEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntry.ProtoReflect.Descriptor instead.
 func (*StreamEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamEntry) GetTerm() uint64 {
@@ -863,7 +961,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +973,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +986,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRequest) GetCellId() uint64 {
@@ -931,7 +1029,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1041,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1054,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1061,7 +1159,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1171,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1184,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetRaftId() uint64 {
@@ -1116,7 +1214,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1226,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1239,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ColdStart) GetTerm() uint64 {
@@ -1175,7 +1273,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1285,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1298,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1229,7 +1327,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1339,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1352,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1335,7 +1433,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1445,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1458,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -1550,7 +1648,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1660,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1673,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -1675,7 +1773,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1785,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1798,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1734,7 +1832,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1844,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1857,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -1838,7 +1936,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1948,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1961,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -2102,7 +2200,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2212,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2225,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -2221,7 +2319,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2331,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2344,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -2289,7 +2387,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2399,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2412,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -2342,7 +2440,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2452,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2465,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -2406,7 +2504,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2516,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2529,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Admission) GetName() string {
@@ -2476,7 +2574,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2586,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2599,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -2541,7 +2639,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2651,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2664,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetName() string {
@@ -2620,7 +2718,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2730,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2743,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -2704,7 +2802,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2814,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2827,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -2804,7 +2902,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2914,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2927,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -2901,15 +2999,17 @@ type Identity struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RaftId uint64                 `protobuf:"fixed64,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// Unset until the replica belongs to a cell.
-	Genesis       *Genesis   `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	Disputes      []*Dispute `protobuf:"bytes,4,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	Genesis  *Genesis   `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Disputes []*Dispute `protobuf:"bytes,4,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	// The data directory belongs to a subscriber. Its log holds no votes, and raft_id is unused.
+	IsSubscriber  bool `protobuf:"varint,5,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3021,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3034,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Identity) GetName() string {
@@ -2965,6 +3065,13 @@ func (x *Identity) GetDisputes() []*Dispute {
 	return nil
 }
 
+func (x *Identity) GetIsSubscriber() bool {
+	if x != nil {
+		return x.IsSubscriber
+	}
+	return false
+}
+
 // Dispute records that a voter reported other state checksums for the entries from first_index to last_index.
 type Dispute struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2979,7 +3086,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3098,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3111,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -3040,7 +3147,8 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xa7\t\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x92\n" +
+	"\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3067,7 +3175,10 @@ const file_peer_proto_rawDesc = "" +
 	"\fsubscription\x18Z \x01(\v2\x19.lockcell.v1.SubscriptionR\fsubscription\x12\"\n" +
 	"\ris_for_parent\x18[ \x01(\bR\visForParent\x12>\n" +
 	"\rparent_status\x18\\ \x01(\v2\x19.lockcell.v1.ParentStatusR\fparentStatus\x12/\n" +
-	"\blog_page\x18] \x01(\v2\x14.lockcell.v1.LogPageR\alogPage\"\xbf\x02\n" +
+	"\blog_page\x18] \x01(\v2\x14.lockcell.v1.LogPageR\alogPage\x12 \n" +
+	"\fis_for_child\x18^ \x01(\bR\n" +
+	"isForChild\x12G\n" +
+	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\"\xee\x02\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3076,7 +3187,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fstored_index\x18\x05 \x01(\x04R\vstoredIndex\x125\n" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x124\n" +
-	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\"\xc4\x04\n" +
+	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\x12-\n" +
+	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\"\xfe\x04\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
@@ -3094,7 +3206,12 @@ const file_peer_proto_rawDesc = "" +
 	"\fstate_format\x18\v \x01(\rR\vstateFormat\x12!\n" +
 	"\fcredit_bytes\x18\f \x01(\rR\vcreditBytes\x12F\n" +
 	"\rconfiguration\x18\r \x01(\v2 .lockcell.v1.StreamConfigurationR\rconfiguration\x12.\n" +
-	"\agenesis\x18\x0e \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\"V\n" +
+	"\agenesis\x18\x0e \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x128\n" +
+	"\tdirectory\x18\x0f \x01(\v2\x1a.lockcell.v1.TreeDirectoryR\tdirectory\"\xa0\x01\n" +
+	"\rTreeDirectory\x126\n" +
+	"\aclients\x18\x01 \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\aclients\x12;\n" +
+	"\vsubscribers\x18\x02 \x03(\v2\x19.lockcell.v1.RegistrationR\vsubscribers\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"V\n" +
 	"\x0eConfirmedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -3315,12 +3432,13 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\x06R\vancestorIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
-	"generation\"\x99\x01\n" +
+	"generation\"\xbe\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
 	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x120\n" +
-	"\bdisputes\x18\x04 \x03(\v2\x14.lockcell.v1.DisputeR\bdisputes\"\x82\x01\n" +
+	"\bdisputes\x18\x04 \x03(\v2\x14.lockcell.v1.DisputeR\bdisputes\x12#\n" +
+	"\ris_subscriber\x18\x05 \x01(\bR\fisSubscriber\"\x82\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -3353,103 +3471,109 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
 	(*Subscription)(nil),         // 3: lockcell.v1.Subscription
 	(*ParentStatus)(nil),         // 4: lockcell.v1.ParentStatus
-	(*ConfirmedState)(nil),       // 5: lockcell.v1.ConfirmedState
-	(*StreamConfiguration)(nil),  // 6: lockcell.v1.StreamConfiguration
-	(*LogPage)(nil),              // 7: lockcell.v1.LogPage
-	(*StreamEntry)(nil),          // 8: lockcell.v1.StreamEntry
-	(*SnapshotRequest)(nil),      // 9: lockcell.v1.SnapshotRequest
-	(*RaftMessage)(nil),          // 10: lockcell.v1.RaftMessage
-	(*Fence)(nil),                // 11: lockcell.v1.Fence
-	(*ColdStart)(nil),            // 12: lockcell.v1.ColdStart
-	(*LogPosition)(nil),          // 13: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),            // 14: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),            // 15: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),       // 16: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 17: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 18: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 19: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 20: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 21: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 22: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 23: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 24: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 25: lockcell.v1.PeerHello
-	(*Member)(nil),               // 26: lockcell.v1.Member
-	(*Membership)(nil),           // 27: lockcell.v1.Membership
-	(*Configuration)(nil),        // 28: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 29: lockcell.v1.Genesis
-	(*Identity)(nil),             // 30: lockcell.v1.Identity
-	(*Dispute)(nil),              // 31: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 32: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 33: lockcell.v1.MemberDirectory
-	(logwire.DiskPressure)(0),    // 34: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 35: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 36: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 37: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 38: lockcell.v1.Response
+	(*TreeDirectory)(nil),        // 5: lockcell.v1.TreeDirectory
+	(*ConfirmedState)(nil),       // 6: lockcell.v1.ConfirmedState
+	(*StreamConfiguration)(nil),  // 7: lockcell.v1.StreamConfiguration
+	(*LogPage)(nil),              // 8: lockcell.v1.LogPage
+	(*StreamEntry)(nil),          // 9: lockcell.v1.StreamEntry
+	(*SnapshotRequest)(nil),      // 10: lockcell.v1.SnapshotRequest
+	(*RaftMessage)(nil),          // 11: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 12: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 13: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 14: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 15: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 16: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 17: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 18: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 19: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 20: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 21: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 22: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 23: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 24: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 25: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 26: lockcell.v1.PeerHello
+	(*Member)(nil),               // 27: lockcell.v1.Member
+	(*Membership)(nil),           // 28: lockcell.v1.Membership
+	(*Configuration)(nil),        // 29: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 30: lockcell.v1.Genesis
+	(*Identity)(nil),             // 31: lockcell.v1.Identity
+	(*Dispute)(nil),              // 32: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 33: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 34: lockcell.v1.MemberDirectory
+	(*logwire.Registration)(nil), // 35: lockcell.v1.Registration
+	(logwire.DiskPressure)(0),    // 36: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 37: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 38: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 39: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 40: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	10, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	15, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	16, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	19, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	29, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	32, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	22, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	23, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	33, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	20, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	20, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	17, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	21, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	11, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	16, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	17, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	20, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	30, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	33, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	23, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	24, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	34, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	21, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	21, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	18, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	22, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
 	3,  // 13: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
 	4,  // 14: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
-	7,  // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
-	5,  // 16: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	6,  // 17: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	29, // 18: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	13, // 19: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	8,  // 20: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	14, // 21: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 22: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	11, // 23: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	13, // 24: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	12, // 25: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	13, // 26: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	18, // 27: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	34, // 28: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	18, // 29: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	34, // 30: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 31: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 32: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	24, // 33: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	27, // 34: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	12, // 35: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	29, // 36: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	35, // 37: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	36, // 38: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	37, // 39: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	38, // 40: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	13, // 41: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	26, // 42: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	27, // 43: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	12, // 44: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	24, // 45: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	27, // 46: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	29, // 47: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	31, // 48: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	8,  // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	10, // 16: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
+	6,  // 17: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	7,  // 18: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	30, // 19: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	5,  // 20: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	34, // 21: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	35, // 22: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	14, // 23: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	9,  // 24: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	15, // 25: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 26: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	12, // 27: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	14, // 28: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	13, // 29: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	14, // 30: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	19, // 31: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	36, // 32: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	19, // 33: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	36, // 34: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 35: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 36: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	25, // 37: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	28, // 38: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	13, // 39: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	30, // 40: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	37, // 41: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	38, // 42: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	39, // 43: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	40, // 44: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	14, // 45: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	27, // 46: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	28, // 47: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	13, // 48: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	25, // 49: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	28, // 50: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	30, // 51: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	32, // 52: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3457,15 +3581,15 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_peer_proto_msgTypes[6].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[18].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -939,7 +939,7 @@ func (x *ServerHello) GetMemberDirectory() *MemberDirectory {
 // certificate and the cell ID at an address before it sends a request there.
 type MemberDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with each change of the membership. A client ignores a directory with a lower value than it has seen.
+	// Rises with each change of the membership or of the gateways. A client ignores a directory with a lower value than it has seen.
 	MembershipVersion uint64             `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	Members           []*MemberAddresses `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Differs between directories with different content.
@@ -1006,6 +1006,7 @@ type MemberAddresses struct {
 	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	HttpAddress   string `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	GatewayOnly   bool   `protobuf:"varint,4,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1067,13 @@ func (x *MemberAddresses) GetGatewayOnly() bool {
 		return x.GatewayOnly
 	}
 	return false
+}
+
+func (x *MemberAddresses) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // Credit limits the unanswered requests of a connection. It is sent in ServerHello, and on any Response
@@ -9204,6 +9212,10 @@ type MemberStatus struct {
 	LostData bool `protobuf:"varint,80,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
 	// The member sends from this other peer address, and receives nothing at peer_address.
 	NewPeerAddress string `protobuf:"bytes,81,opt,name=new_peer_address,json=newPeerAddress,proto3" json:"new_peer_address,omitempty"`
+	Zone           string `protobuf:"bytes,90,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Set for a gateway that subscribes to the log, from its latest registration. reachable is then always true.
+	Parent string `protobuf:"bytes,91,opt,name=parent,proto3" json:"parent,omitempty"`
+	LagMs  uint32 `protobuf:"varint,92,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -9303,6 +9315,27 @@ func (x *MemberStatus) GetNewPeerAddress() string {
 		return x.NewPeerAddress
 	}
 	return ""
+}
+
+func (x *MemberStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
 }
 
 func (x *MemberStatus) GetReachable() bool {
@@ -9420,12 +9453,13 @@ const file_client_proto_rawDesc = "" +
 	"\x0fMemberDirectory\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.lockcell.v1.MemberAddressesR\amembers\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x92\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xa6\x01\n" +
 	"\x0fMemberAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
 	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12!\n" +
-	"\fgateway_only\x18\x04 \x01(\bR\vgatewayOnly\"\x89\x01\n" +
+	"\fgateway_only\x18\x04 \x01(\bR\vgatewayOnly\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"\x89\x01\n" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
@@ -10207,7 +10241,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\x85\x03\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xc8\x03\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
@@ -10217,7 +10251,10 @@ const file_client_proto_rawDesc = "" +
 	"\fhttp_address\x18G \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\aanswers\x18\b \x01(\bR\aanswers\x12\x1b\n" +
 	"\tlost_data\x18P \x01(\bR\blostData\x12(\n" +
-	"\x10new_peer_address\x18Q \x01(\tR\x0enewPeerAddress\x12\x1c\n" +
+	"\x10new_peer_address\x18Q \x01(\tR\x0enewPeerAddress\x12\x12\n" +
+	"\x04zone\x18Z \x01(\tR\x04zone\x12\x16\n" +
+	"\x06parent\x18[ \x01(\tR\x06parent\x12\x15\n" +
+	"\x06lag_ms\x18\\ \x01(\rR\x05lagMs\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +

@@ -27,6 +27,7 @@ func (e gatewayEngine) open(voter consensus.Options) (node.Attach, error) {
 	s := e.simulation
 	options := subscriber.Options{
 		Name: voter.Name, Zone: e.host.getZoneName(), Voters: s.hosts[len(s.hosts)-1].peers, Timing: voter.Timing,
+		PeerAddress: voter.Name + ":7601", ClientAddress: voter.Name,
 		MaxSpoolBytes: cmp.Or(s.maxSpoolBytes, math.MaxUint64), RoutesDirectly: s.routesDirectly,
 		Random: voter.Random, Logger: voter.Logger,
 	}

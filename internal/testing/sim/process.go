@@ -163,8 +163,8 @@ func (p *process) startEngine() {
 	p.engine = e
 	p.prepareMachine(e.machine)
 	p.post(node.Attach{Replica: e.replica, Machine: e.machine})
-	if p.host.isGateway {
-		p.host.setDirectory(p.simulation.listAllHosts())
+	if !p.host.isGateway && len(p.simulation.gateways) > 0 {
+		p.host.setMemberDirectory()
 	}
 }
 

@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/core/topology"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const stateRelayAsParent = "a gateway was the parent of another"
@@ -18,8 +19,8 @@ func (s *simulation) addGateways(count int) []*host {
 		added := s.newHost(fmt.Sprint("g", len(s.gateways)), len(s.gateways))
 		added.isGateway, s.gateways = true, append(s.gateways, added)
 	}
-	for _, h := range s.gateways {
-		h.setDirectory(s.listAllHosts())
+	for _, h := range s.hosts {
+		h.setMemberDirectory()
 	}
 	added := s.gateways[len(s.gateways)-count:]
 	for _, h := range added {
@@ -30,16 +31,15 @@ func (s *simulation) addGateways(count int) []*host {
 
 func (h *host) getZoneName() string { return fmt.Sprint("zone", h.link.zone) }
 
-// setDirectory tells a running gateway that the cell consists of listed.
-func (h *host) setDirectory(listed []*host) {
-	var directory []topology.Member
-	for _, other := range listed {
-		directory = append(directory, topology.Member{
-			Name: other.name, PeerAddress: other.name + ":7601", Zone: other.getZoneName(), IsVoter: !other.isGateway,
-		})
+// setMemberDirectory stands for the exchange of advertisements, by which a running voter learns the zones of the others.
+func (h *host) setMemberDirectory() {
+	directory := &wire.MemberDirectory{}
+	for _, other := range h.simulation.hosts {
+		directory.Members = append(directory.Members,
+			&wire.MemberAddresses{Name: other.name, ClientAddress: other.name, Zone: other.getZoneName()})
 	}
-	if e := h.getEngine(); e != nil {
-		e.postToSubscriber(func() { e.subscriber.SetDirectory(directory) })
+	if h.process != nil {
+		h.process.post(node.Func(func(n *node.Node) { n.SetMemberDirectory(directory) }))
 	}
 }
 
@@ -70,9 +70,19 @@ func (s *simulation) checkGatewayRecovery(h *host) {
 	s.log.checkDigest(h.getEngine())
 }
 
+func (s *simulation) countReadyRegistrations() (count int) {
+	for _, registered := range s.log.reference.GetSubscribers().Subscribers {
+		if registered.IsReady {
+			count++
+		}
+	}
+	return count
+}
+
 // checkTree requires, of a cell without faults, a tree with two levels in which the primary is a parent only if it is
 // the only voter.
 func (s *simulation) checkTree() {
+	s.waitUntil("every gateway is registered as ready", func() bool { return s.countReadyRegistrations() == len(s.gateways) })
 	s.waitUntil("the tree has two levels below the backups", func() bool {
 		return !slices.ContainsFunc(s.gateways, func(h *host) bool {
 			parent := h.findParent()
@@ -97,7 +107,6 @@ func listTreeFaults() []fault {
 		{"partition of a subtree", (*injector).partitionSubtree},
 		{"one kind of a subscriber's messages blocked", (*injector).blockTreeMessageKind},
 		{"equal divergence of gateways", (*injector).divergeGateways},
-		{"incomplete directory", (*injector).shortenDirectory},
 		{"slow member", (*injector).slowProcessor},
 		{"quick restart of a gateway", (*injector).restartGateway},
 	}
@@ -143,16 +152,6 @@ func (in *injector) divergeGateways(*host) bool {
 		if in.simulation.drawBool(0.7) {
 			in.divergeState(h)
 		}
-	}
-	return true
-}
-
-// shortenDirectory makes gateways disagree on which of them are relays.
-func (in *injector) shortenDirectory(*host) bool {
-	s := in.simulation
-	for _, h := range s.gateways {
-		h.setDirectory(slices.DeleteFunc(s.listAllHosts(), func(*host) bool { return s.drawBool(0.3) }))
-		in.scheduleRepair(func() { h.setDirectory(s.listAllHosts()) })
 	}
 	return true
 }

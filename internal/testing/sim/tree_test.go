@@ -24,6 +24,7 @@ var treeScenarios = []flowScenario{
 	{"silent primary", runSilentPrimary, nil},
 	{"subtree without a route", runCutOffSubtree, []defect.Name{defect.KeepStatusOfSilentParent}},
 	{"backlog of a gateway", runGatewayBacklog, []defect.Name{defect.IgnoreChildBacklog}},
+	{"vanished gateway during kills", runVanishedGateway, nil},
 	{"slow child", runSlowChild, nil},
 	{"snapshot during kills", runSnapshotDuringKills, nil},
 	{"renewals through an empty gateway", runRenewalsThroughAnEmptyGateway, nil},
@@ -151,6 +152,29 @@ func runGatewayBacklog(s *simulation) {
 	s.requireTrue(s.model.findSession(c.session.id) != nil, "the session has outlasted two leases")
 	s.runFor(wire.DefaultSessionLease)
 	s.requireTrue(s.model.findSession(c.session.id) == nil, "the session expires after the backlog")
+}
+
+// No session keeps the lease clock running, and no primary lasts as long as a registration.
+func runVanishedGateway(s *simulation) {
+	relay := s.startTree(newTreeSettings(3), 8).findParent()
+	version := s.log.reference.GetSubscribers().Version
+	relay.cutPower()
+	for range 10 {
+		s.runFor(3 * time.Second)
+		primary := s.findPrimary()
+		primary.kill()
+		primary.start()
+	}
+	s.requireTrue(s.log.reference.GetSubscribers().Version == version+1, "one registration has changed")
+	for _, h := range s.gateways {
+		if h != relay {
+			directory := h.process.node.Gateway().GetHello().MemberDirectory
+			s.requireTrue(len(directory.Members) == 3+7 && directory.FindMember(relay.name) == nil,
+				"the clients of "+h.name+" learn of the other members only")
+		}
+	}
+	relay.start()
+	s.checkTree()
 }
 
 // A child that stores nothing gets one window of entries, and holds back neither its siblings nor the truncation.

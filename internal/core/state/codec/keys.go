@@ -37,6 +37,7 @@ const (
 	KindSession       = 's' // session ID: the fields that never change
 	KindSessionLease  = 't' // session ID: the fields that do
 	KindRenewals      = 'u' // log index: the renewals of one entry, from format 3 on
+	KindSubscriber    = 'v' // name: the expiry and the registration; from format 6 on
 	KindWatchHistory  = 'w' // last revision: the events of one entry
 	KindExtension     = 'x' // epoch: the lease clock at that extension of the leases
 	KindResultAccount = 'y' // queue, account: the bytes of its keyed results; from format 5 on

@@ -22,7 +22,7 @@ type Position struct {
 	CounterOffset, MaxCounter uint64
 	// Checksum is a running hash of the effects of all entries.
 	Checksum uint64
-	// NeedsClock is true while sessions, lock-delays or retained results wait for the lease clock.
+	// NeedsClock is true while sessions, lock-delays, retained results or subscribers wait for the lease clock.
 	NeedsClock bool
 	// HasDueWork is true if the last entry left expirations to the next. ReadPosition does not set it.
 	HasDueWork bool
@@ -40,7 +40,10 @@ type Header struct {
 }
 
 // format6Fields is zero before the upgrade to format 6.
-type format6Fields struct{}
+type format6Fields struct {
+	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
+	SubscriberCount, RegistryVersion uint64
+}
 
 // format5Fields is zero before the upgrade to format 5.
 type format5Fields struct {
@@ -86,7 +89,8 @@ type format2Fields struct {
 
 // GetPosition returns the position of the state that has h and metadata.
 func (h *Header) GetPosition(metadata []byte) Position {
-	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.ResultRunCount > 0 || h.LeaseClock < h.GrantsResumeAt
+	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.ResultRunCount > 0 || h.SubscriberCount > 0 ||
+		h.LeaseClock < h.GrantsResumeAt
 	for _, queue := range h.ResultQueues {
 		needsClock = needsClock || queue.Head < queue.Tail
 	}
