@@ -1837,8 +1837,12 @@ components:
     Member:
       type: object
       additionalProperties: false
-      required: [name, peer_address, voter, gateway_only]
+      required: [name, peer_address, voter, gateway_only, role]
       properties:
+        role: { type: string, enum: [voter, learner, gateway] } # a learner becomes a voter once it has caught up
+        zone: { type: string } # from serve --zone
+        parent: { type: string } # the member from which a gateway with serve --role gateway takes the log
+        lag_ms: { type: integer } # how long that gateway took to apply what its parent had confirmed
         name: { type: string }
         peer_address: { type: string }
         client_address: { type: string } # once the member has advertised it

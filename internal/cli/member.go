@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,6 +69,8 @@ func printMembers(p *printer, status apijson.ReplicaStatus) {
 			role = "learner"
 		}
 		switch {
+		case member.Subscription != nil && member.MemberProgress != nil && member.CaughtUp:
+			p.printRow(member.Name, member.PeerAddress, role, "caught-up", fmt.Sprintf("%dms behind %s", member.LagMs, member.Parent))
 		case member.MemberProgress == nil:
 			p.printRow(member.Name, member.PeerAddress, role, "", "")
 		case !member.Reachable:

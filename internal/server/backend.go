@@ -47,7 +47,8 @@ func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {
 }
 
 func (s *server) getStatus() *wire.ReplicaStatus {
-	status, ok := callCore(s.engine.Load(), (*replica.Core).Status)
+	current := s.engine.Load()
+	status, ok := callReplica(current, func() *wire.ReplicaStatus { return current.replica.Member.Status() })
 	if !ok {
 		problem, _ := s.engineProblem.Load().(string)
 		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: callNode(s, (*node.Node).CellID), Problem: problem}
@@ -56,7 +57,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
 	s.addConditions(status)
-	status.Version = version.String()
+	status.Version, status.IsSubscriber = version.String(), s.config.Role == RoleGateway
 	return status
 }
 
@@ -69,6 +70,10 @@ func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
 
 // initializeCell forms a cell and waits until this replica is ready in it.
 func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
+	if s.config.Role == RoleGateway {
+		return wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION,
+			"%q is a gateway, which cannot form a cell; pass the voters in --endpoints", s.config.Name)
+	}
 	proposal := &peerwire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
 	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))
 	proposal.Floor = cmp.Or(proposal.Floor, proposal.TimeUnixUs)

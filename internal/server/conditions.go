@@ -22,7 +22,8 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 		status.StateFormat, status.Generation = position.Format, position.GetGeneration()
 		machine.AddConditions(status)
 	}
-	s.directory.addAddresses(status)
+	addAddresses(status, s.service.GetHello().MemberDirectory)
+	s.addSubscribers(status)
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)
 	s.addConflictCondition(status)

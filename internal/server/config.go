@@ -1,8 +1,11 @@
 package server
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"strconv"
 	"strings"
@@ -22,11 +25,20 @@ import (
 // briefly needs no snapshot.
 const DefaultLogRetentionBytes = 512 << 20
 
+// The values of Config.Role.
+const (
+	RoleVoter = "voter"
+	// RoleGateway is a subscriber that serves clients.
+	RoleGateway = "gateway"
+)
+
 // Config holds the settings of one replica.
 type Config struct {
 	Name          string
 	DataDirectory string
-	// Peers maps every replica's name, this one included, to its peer address.
+	// Role, if empty, is RoleVoter. Zone can be empty.
+	Role, Zone string
+	// Peers maps every replica's name, this one included, to its peer address. A gateway with a PeerAddress can omit itself.
 	Peers map[string]string
 	// PeerAddress, if empty, is this replica's address in Peers.
 	PeerAddress, ClientAddress, HTTPAddress string
@@ -93,8 +105,8 @@ func ParsePeers(text string) (map[string]string, error) {
 
 // Validate checks the settings that need no I/O.
 func (c *Config) Validate() error {
-	if _, isListed := c.Peers[c.Name]; !isListed {
-		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
+	if err := cmp.Or(c.validateRole(), validateLabel("--name", c.Name), validateLabel("--zone", c.Zone)); err != nil {
+		return err
 	}
 	if err := validateAdvertisedAddress("--advertise-client", c.AdvertisedClientAddress); err != nil {
 		return err
@@ -109,6 +121,42 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("round interval %v is negative", c.PollInterval)
 	}
 	return nil
+}
+
+func (c *Config) validateRole() error {
+	_, isListed := c.Peers[c.Name]
+	switch {
+	case c.Role != "" && c.Role != RoleVoter && c.Role != RoleGateway:
+		return fmt.Errorf("--role is %q, expected %s or %s", c.Role, RoleVoter, RoleGateway)
+	case c.Role == RoleGateway && isListed && len(c.Peers) == 1:
+		return errors.New("--peers lists only this gateway, expected the voters too")
+	case isListed:
+		return nil
+	case c.Role != RoleGateway:
+		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
+	}
+	if host, _, _ := net.SplitHostPort(c.PeerAddress); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("--listen-peer is %q, expected a HOST:PORT that other members can dial, "+
+			"because --peers does not list %q", c.PeerAddress, c.Name)
+	}
+	return nil
+}
+
+func validateLabel(flagName, label string) error {
+	if failure := wire.ValidateName(flagName, label); failure != nil {
+		return errors.New(failure.Message)
+	}
+	return nil
+}
+
+// listSelf adds this member to a copy of Peers if it is missing, with the port on which it listens.
+func (c *Config) listSelf(listening net.Addr) {
+	if _, isListed := c.Peers[c.Name]; !isListed {
+		host, _, _ := net.SplitHostPort(c.PeerAddress)
+		_, port, _ := net.SplitHostPort(listening.String())
+		c.Peers = maps.Clone(c.Peers)
+		c.Peers[c.Name] = net.JoinHostPort(host, port)
+	}
 }
 
 func validateAdvertisedAddress(flagName, address string) error {

@@ -20,7 +20,7 @@ const (
 	advertisementRetryInterval = 100 * time.Millisecond
 )
 
-// directoryExchange maintains the wire.MemberDirectory that this replica gives to its clients. Each member advertises its
+// directoryExchange maintains the wire.MemberDirectory of the Raft members, to which the node adds the subscribers. Each member advertises its
 // addresses to the primary, which sends the directory to the members that have another one.
 //
 // The directory is a hint that clients verify, so it is neither replicated nor stored; see journal/discovery.md.
@@ -35,6 +35,7 @@ type directoryExchange struct {
 func (s *server) newDirectoryExchange(ports *listeners) *directoryExchange {
 	return &directoryExchange{send: nodeEffects{s}.Send, own: &wire.MemberAddresses{
 		Name:          s.config.Name,
+		Zone:          s.config.Zone,
 		ClientAddress: cmp.Or(s.config.AdvertisedClientAddress, s.config.deriveAdvertisedAddress(s.config.ClientAddress, ports.client.Addr())),
 		HttpAddress:   cmp.Or(s.config.AdvertisedHTTPAddress, s.config.deriveAdvertisedAddress(s.config.HTTPAddress, ports.http.Addr())),
 	}}
@@ -65,7 +66,8 @@ func (s *server) runAdvertisements(ctx context.Context) {
 
 func (d *directoryExchange) isListed(member *wire.MemberAddresses) bool {
 	listed := d.current.Load().FindMember(member.Name)
-	return listed.GetClientAddress() == member.ClientAddress && listed.GetHttpAddress() == member.HttpAddress
+	return listed.GetClientAddress() == member.ClientAddress && listed.GetHttpAddress() == member.HttpAddress &&
+		listed.GetZone() == member.Zone
 }
 
 // advertise does nothing until the replica has caught up, so a new member gets no client before it can serve.
@@ -109,7 +111,7 @@ func (d *directoryExchange) rebuild(n *node.Node, advertised *wire.MemberAddress
 			known = advertised
 		}
 		next.Members = append(next.Members, &wire.MemberAddresses{
-			Name: member.Name, GatewayOnly: member.GatewayOnly,
+			Name: member.Name, GatewayOnly: member.GatewayOnly, Zone: known.GetZone(),
 			ClientAddress: known.GetClientAddress(), HttpAddress: known.GetHttpAddress(),
 		})
 	}
@@ -127,7 +129,7 @@ func (d *directoryExchange) rebuild(n *node.Node, advertised *wire.MemberAddress
 
 func (d *directoryExchange) publish(n *node.Node, directory *wire.MemberDirectory) {
 	d.current.Store(directory)
-	n.Gateway().SetDirectory(directory)
+	n.SetMemberDirectory(directory)
 }
 
 // sendMessage sets FromId because a replica that predates these messages still records it as the sender's Raft ID.
@@ -137,10 +139,10 @@ func (d *directoryExchange) sendMessage(n *node.Node, peer string, message *peer
 }
 
 // addAddresses sets the advertised addresses of the members in status.
-func (d *directoryExchange) addAddresses(status *wire.ReplicaStatus) {
-	directory := d.current.Load()
+func addAddresses(status *wire.ReplicaStatus, directory *wire.MemberDirectory) {
 	for _, member := range status.Members {
 		listed := directory.FindMember(member.Name)
 		member.ClientAddress, member.HttpAddress = listed.GetClientAddress(), listed.GetHttpAddress()
+		member.Zone = listed.GetZone()
 	}
 }

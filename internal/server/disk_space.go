@@ -69,8 +69,7 @@ func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
 		}
 		err := e.persistMessages(messages[:count])
 		if err == nil && e.space.unmeasuredBytes > maxBytes {
-			limits, _ := callCore(e, (*replica.Core).TruncationLimits)
-			err = e.manageSpace(limits)
+			err = e.manageSpace(e.getTruncationLimits())
 		}
 		if err != nil || e.ctx.Err() != nil {
 			return err
@@ -94,7 +93,7 @@ func (e *engine) manageSpace(limits consensus.TruncationLimits) error {
 			e.publishSpace(space)
 			return nil
 		}
-		limits, _ = callCore(e, (*replica.Core).TruncationLimits) // Those of a stopped core permit no truncation.
+		limits = e.getTruncationLimits()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/server/latency"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -20,8 +21,8 @@ import (
 // maintenanceInterval is the period of log truncation.
 const maintenanceInterval = 500 * time.Millisecond
 
-// engine is one start of the replica on an open data directory. It implements node.VoterWorkers. The log writer runs beside
-// the loop, and so does an applier that is slow, so that heartbeats do not wait for the disk.
+// engine is one start of the replica on an open data directory. It implements the workers of both roles. The
+// log writer runs beside the loop, and so does an applier that is slow, so that heartbeats do not wait for the disk.
 type engine struct {
 	server    *server
 	directory *datadir.Directory
@@ -29,10 +30,11 @@ type engine struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	replica       *node.Replica
-	logInbox      mailbox.Mailbox[*raftpb.Message]
-	identityInbox mailbox.Mailbox[[]byte]
-	space         spaceMonitor
+	replica            *node.Replica
+	logInbox           mailbox.Mailbox[*raftpb.Message]
+	identityInbox      mailbox.Mailbox[[]byte]
+	subscriberLogInbox mailbox.Mailbox[subscriber.LogWrite]
+	space              spaceMonitor
 	// machine belongs to the applier.
 	machine   *state.Machine
 	applier   applier
@@ -50,13 +52,30 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 	}
 	e := &engine{
 		server: s, directory: directory,
-		logInbox:      mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
-		identityInbox: mailbox.Mailbox[[]byte]{Ready: make(chan struct{}, 1)},
-		snapshots:     newSnapshotTransfers(),
-		scrubs:        scrubRequests{wakeups: make(chan struct{}, 1)},
-		readFailures:  make(chan readFailure, 1),
+		logInbox:           mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
+		identityInbox:      mailbox.Mailbox[[]byte]{Ready: make(chan struct{}, 1)},
+		subscriberLogInbox: mailbox.Mailbox[subscriber.LogWrite]{Ready: make(chan struct{}, 1)},
+		snapshots:          newSnapshotTransfers(),
+		scrubs:             scrubRequests{wakeups: make(chan struct{}, 1)},
+		readFailures:       make(chan readFailure, 1),
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
+	open := func() (node.Attach, error) { return e.openVoter(record, confirmations) }
+	if s.config.Role == RoleGateway {
+		open = e.openSubscriber
+	}
+	opened, err := open()
+	if err != nil {
+		return nil, err
+	}
+	e.replica, e.machine = opened.Replica, opened.Machine
+	e.machine.RecordDamage(directory.Damage())
+	e.ctx, e.stop = context.WithCancelCause(ctx)
+	return e, nil
+}
+
+func (e *engine) openVoter(record continuity.Store, confirmations replica.Confirmations) (node.Attach, error) {
+	s := e.server
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
@@ -66,21 +85,15 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		},
 		Continuity: record, Confirmations: confirmations,
 	}
-	hasSetAsideData, err := directory.HasSetAsideData()
+	hasSetAsideData, err := e.directory.HasSetAsideData()
 	if err != nil {
-		return nil, err
+		return node.Attach{}, err
 	}
-	opened, err := node.OpenVoter(directory, options, e, s.config.Environment.ReadClock)
-	if err != nil {
-		return nil, err
+	opened, err := node.OpenVoter(e.directory, options, e, s.config.Environment.ReadClock)
+	if err == nil && hasSetAsideData {
+		opened.Replica.Core.ReportSetAsideData()
 	}
-	e.replica, e.machine = opened.Replica, opened.Machine
-	e.machine.RecordDamage(directory.Damage())
-	if hasSetAsideData {
-		e.replica.Core.ReportSetAsideData()
-	}
-	e.ctx, e.stop = context.WithCancelCause(ctx)
-	return e, nil
+	return opened, err
 }
 
 // run returns why the engine stopped, after its last use of the data directory.
@@ -89,7 +102,11 @@ func (e *engine) run() error {
 	e.stepNode(node.Attach{Replica: e.replica, Machine: e.machine})
 	e.startSpaceMonitor()
 	s.engine.Store(e)
-	e.workers.Go(func() { e.stop(e.runLogWriter()) })
+	runLogWriter := e.runLogWriter
+	if e.replica.Subscriber != nil {
+		runLogWriter = e.runSubscriberLogWriter
+	}
+	e.workers.Go(func() { e.stop(runLogWriter()) })
 	e.workers.Go(e.runSnapshotInstaller)
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
@@ -116,19 +133,33 @@ func (e *engine) postToCore(run func(*replica.Core)) {
 	e.server.inbox.Put(node.CoreFunc{Replica: e.replica, Run: run})
 }
 
-// callCore runs query on the core of e and waits for its result. It returns false if e is nil or stops first.
+// callCore is callReplica for the core of a voter. It also returns false on a subscriber.
 func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool) {
+	if e == nil || e.replica.Core == nil {
+		return result, false
+	}
+	return callReplica(e, func() T { return query(e.replica.Core) })
+}
+
+// callReplica runs query during a round and waits for its result. It returns false if e is nil or stops first.
+func callReplica[T any](e *engine, query func() T) (result T, ok bool) {
 	if e == nil {
 		return result, false
 	}
 	reply := make(chan T, 1)
-	e.postToCore(func(core *replica.Core) { reply <- query(core) })
+	e.server.inbox.Put(node.ReplicaFunc{Replica: e.replica, Run: func() { reply <- query() }})
 	select {
 	case result = <-reply:
 		return result, true
 	case <-e.ctx.Done():
 		return result, false
 	}
+}
+
+// getTruncationLimits returns limits that permit no truncation once the engine has stopped.
+func (e *engine) getTruncationLimits() consensus.TruncationLimits {
+	limits, _ := callReplica(e, func() consensus.TruncationLimits { return e.replica.Member.TruncationLimits() })
+	return limits
 }
 
 // Persist implements node.Workers.

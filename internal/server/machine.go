@@ -7,8 +7,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/gateway"
-	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -35,8 +35,9 @@ func (s *server) waitUntilConfirmed(ctx context.Context, machine *state.Machine,
 
 func (s *server) writeBackup(ctx context.Context, writer io.Writer, minIndex uint64) error {
 	current := s.engine.Load()
-	genesis, _ := callCore(current, (*replica.Core).Genesis)
-	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp || genesis == nil {
+	genesis, _ := callReplica(current, func() *peerwire.Genesis { return current.replica.Member.Genesis() })
+	isCaughtUp, _ := callReplica(current, func() bool { return current.replica.Member.IsCaughtUp() })
+	if !isCaughtUp || genesis == nil {
 		return errStateClosed
 	}
 	machine := s.machine.Load()

@@ -23,7 +23,12 @@ func (s *server) startMesh(listener net.Listener) {
 }
 
 func (s nodeEffects) Send(peer string, message *peerwire.PeerMessage) {
-	s.mesh.Send(peer, transport.ChooseLane(message), message)
+	// A voter has no address for a subscriber, which keeps a connection to every voter that it has contacted.
+	if message.IsForChild || message.FromId == 0 && s.mesh.GetPeerAddress(peer) == "" {
+		s.mesh.Reply(peer, transport.ChooseLane(message), message)
+	} else {
+		s.mesh.Send(peer, transport.ChooseLane(message), message)
+	}
 }
 
 func (s nodeEffects) CountQueuedBytes(peer string) int { return s.mesh.CountGatewayBytes(peer) }
@@ -54,8 +59,8 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 // HandleStream implements transport.Handler.
 func (s *server) HandleStream(peer string, stream net.Conn) {
 	if current := s.engine.Load(); current != nil {
-		if err := current.receiveSnapshot(stream); err != nil {
-			s.logger.Warn("receiving a snapshot failed", "peer", peer, "cause", err)
+		if err := current.serveStream(stream); err != nil {
+			s.logger.Warn("the transfer of a snapshot failed", "peer", peer, "cause", err)
 		}
 	}
 }

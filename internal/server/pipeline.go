@@ -112,7 +112,9 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	}
 	connectionCount := uint32(e.server.service.Statistics().Connections)
 	e.server.inbox.Put(node.Func(func(n *node.Node) { n.SetConnectionCount(connectionCount) }))
-	e.replica.Core.Log().RestoreRecord()
+	if core := e.replica.Core; core != nil {
+		core.Log().RestoreRecord()
+	}
 	if err := e.manageSpace(request.limits); err != nil {
 		return err
 	}

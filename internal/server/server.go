@@ -79,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer ports.close()
+	config.listSelf(ports.peer.Addr())
 
 	s := &server{
 		config: config, logger: config.Logger,

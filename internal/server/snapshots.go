@@ -51,14 +51,22 @@ type snapshotTransfers struct {
 	staged chan *datadir.Snapshot
 	// installations carries the log writer's request to install it, and takes the result.
 	installations chan chan error
+	// fetched tells a subscriber's log writer of a staged snapshot.
+	fetched chan struct{}
+	// serving is held while a subscriber gets this member's state.
+	serving sync.Mutex
 }
 
 func newSnapshotTransfers() snapshotTransfers {
-	return snapshotTransfers{make(chan struct{}, 1), make(chan *datadir.Snapshot, 1), make(chan chan error)}
+	return snapshotTransfers{
+		slot: make(chan struct{}, 1), staged: make(chan *datadir.Snapshot, 1), installations: make(chan chan error),
+		fetched: make(chan struct{}, 1),
+	}
 }
 
 // close waits for a transfer in progress and refuses further ones.
 func (t *snapshotTransfers) close() {
+	t.serving.Lock()
 	select {
 	case t.slot <- struct{}{}:
 	case snapshot := <-t.staged:
@@ -78,10 +86,14 @@ func (e *engine) SendSnapshot(peer string, header *peerwire.PeerMessage) {
 	})
 }
 
-func (e *engine) sendSnapshot(peer string, header *peerwire.PeerMessage) error {
+func (e *engine) dialStream(peer string) (net.Conn, error) {
 	mesh := e.server.mesh
 	address := callNode(e.server, func(*node.Node) string { return mesh.GetPeerAddress(peer) })
-	connection, err := mesh.DialStream(e.ctx, peer, address)
+	return mesh.DialStream(e.ctx, peer, address)
+}
+
+func (e *engine) sendSnapshot(peer string, header *peerwire.PeerMessage) error {
+	connection, err := e.dialStream(peer)
 	if err != nil {
 		return err
 	}
@@ -118,17 +130,30 @@ func (e *engine) writeSnapshot(ctx context.Context, w io.Writer) error {
 	return e.directory.WriteSnapshot(ctx, w)
 }
 
-func (e *engine) receiveSnapshot(connection net.Conn) error {
-	ctx, cancel := context.WithCancelCause(e.ctx)
-	var monitor sync.WaitGroup
-	defer monitor.Wait()
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+// serveStream serves a stream that a primary or a subscriber has dialed.
+func (e *engine) serveStream(connection net.Conn) error {
+	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
 	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
 	header := &peerwire.PeerMessage{}
 	if err := framing.ReadMessage(connection, new(bytes.Buffer), snapshotUnitBytes, header); err != nil {
 		return err
 	}
+	if header.SnapshotRequest != nil {
+		return e.serveSnapshot(connection, header.SnapshotRequest)
+	}
+	return e.receiveSnapshot(connection, header, e.offerSnapshot)
+}
+
+// snapshotOffer returns nil if the core accepts the verified snapshot.
+type snapshotOffer func(ctx context.Context, snapshot *datadir.Snapshot) error
+
+// receiveSnapshot stages the state that follows on connection. header is nil if this member has sent it.
+func (e *engine) receiveSnapshot(connection net.Conn, header *peerwire.PeerMessage, offer snapshotOffer) error {
+	ctx, cancel := context.WithCancelCause(e.ctx)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	select {
 	case e.snapshots.slot <- struct{}{}:
 	default:
@@ -136,7 +161,7 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	}
 	reader := &acknowledgingReader{connection: connection}
 	monitor.Go(func() { cancel(e.monitorTransfer(ctx, reader)) })
-	snapshot, err := e.stageSnapshot(ctx, header, reader)
+	snapshot, err := e.stageSnapshot(ctx, header, reader, offer)
 	if err == nil {
 		e.snapshots.staged <- snapshot
 		reader.sendAnswer(answerAccepted)
@@ -168,9 +193,13 @@ func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReade
 }
 
 // stageSnapshot receives the state and returns it once the core has accepted it.
-func (e *engine) stageSnapshot(ctx context.Context, header *peerwire.PeerMessage, reader *acknowledgingReader) (*datadir.Snapshot, error) {
-	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
-		return nil, errSnapshotRefused
+func (e *engine) stageSnapshot(
+	ctx context.Context, header *peerwire.PeerMessage, reader *acknowledgingReader, offer snapshotOffer,
+) (*datadir.Snapshot, error) {
+	if header != nil {
+		if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
+			return nil, errSnapshotRefused
+		}
 	}
 	reader.sendAnswer(answerAcknowledgement)
 	startedAt := time.Now()
@@ -186,7 +215,7 @@ func (e *engine) stageSnapshot(ctx context.Context, header *peerwire.PeerMessage
 		})
 	})
 	if err == nil {
-		err = e.offerSnapshot(ctx, snapshot)
+		err = offer(ctx, snapshot)
 	}
 	if err != nil {
 		snapshot.Discard()
@@ -195,7 +224,7 @@ func (e *engine) stageSnapshot(ctx context.Context, header *peerwire.PeerMessage
 	return snapshot, nil
 }
 
-// offerSnapshot returns nil if the core accepts snapshot.
+// offerSnapshot is the snapshotOffer of a voter.
 func (e *engine) offerSnapshot(ctx context.Context, snapshot *datadir.Snapshot) error {
 	position, err := state.ReadPosition(snapshot.Reader())
 	for err == nil {

@@ -55,7 +55,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store(wire.StorageFailedText + ": " + err.Error())
 			if disk.IsFull(err) {
-				if position := s.reclaimSpace(options); !hasStarted {
+				if position := s.reclaimSpace(options); !hasStarted && s.config.Role != RoleGateway {
 					s.startRelaying(options, position)
 				}
 			}

@@ -31,7 +31,7 @@ func GetHeartbeatInterval(settings timing.Settings) time.Duration {
 
 // Route is what a parent tells its children about its own way to the primary.
 type Route struct {
-	AcceptsChildren bool
+	AcceptsChildren, IsSubscriber bool
 	// Primary is empty while there is no route.
 	Primary     string
 	Term, Epoch uint64
@@ -214,7 +214,7 @@ func (p *Publisher) sendStatus(c *child, announcements Announcements) {
 	}
 	if c.isOfCell {
 		status.AcceptsChildren, status.FirstIndex = p.route.AcceptsChildren, p.log.FirstIndex()
-		status.Confirmed = p.log.confirmed
+		status.Confirmed, status.IsSubscriber = p.log.confirmed, p.route.IsSubscriber
 		status.Primary, status.Term, status.RouteEpoch = p.route.Primary, p.route.Term, p.route.Epoch
 		status.LeaseClockNs, status.StateFormat = int64(announcements.LeaseClock), announcements.StateFormat
 		status.CreditBytes = uint32(announcements.CreditBytes)

@@ -32,7 +32,8 @@ func (n *Node) serveChildren() {
 	}
 	current.publisher.Flush(
 		logstream.Route{
-			AcceptsChildren: acceptsChildren, Primary: view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
+			AcceptsChildren: acceptsChildren, IsSubscriber: view.IsSubscriber,
+			Primary: view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
 		},
 		logstream.Announcements{
 			LeaseClock:  view.LeaseClock,

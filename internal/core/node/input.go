@@ -29,7 +29,7 @@ func (m Message) applyTo(n *Node) {
 	case m.Body.Subscription != nil:
 		n.replica.publisher.Subscribe(m.Peer, m.Body.CellId, m.Body.Subscription)
 	default:
-		n.replica.member.Step(m.Peer, m.Body)
+		n.replica.Member.Step(m.Peer, m.Body)
 	}
 }
 
@@ -44,7 +44,7 @@ type PeerDown struct{ Peer string }
 
 func (d PeerDown) applyTo(n *Node) {
 	if n.replica != nil {
-		n.replica.member.ReportPeerDown(d.Peer)
+		n.replica.Member.ReportPeerDown(d.Peer)
 		n.replica.publisher.RemoveChild(d.Peer)
 	}
 }

@@ -134,10 +134,10 @@ func (n *Node) Advance(now time.Duration) {
 		n.expireDetachedPrimary()
 		return
 	}
-	n.replica.member.Advance(now)
+	n.replica.Member.Advance(now)
 	n.replica.log.Advance(now)
 	n.replica.publisher.Advance(now)
-	n.replica.member.SetDamage(n.machine.Damage())
+	n.replica.Member.SetDamage(n.machine.Damage())
 	if core := n.Core(); core != nil {
 		core.Proposer().SetLoaded(n.isPaced)
 	}
@@ -196,8 +196,8 @@ func (n *Node) flushCore() {
 	if n.isRetiring && current.Core != nil {
 		current.Core.Retire()
 	}
-	current.member.Flush()
-	if cause := current.member.StopReason(); cause != nil {
+	current.Member.Flush()
+	if cause := current.Member.StopReason(); cause != nil {
 		if replacement, ok := errors.AsType[*subscriber.ReplacementError](cause); ok {
 			n.minGeneration = replacement.Successor.Generation
 		}
@@ -216,7 +216,7 @@ func (n *Node) NextWakeup() time.Duration {
 		return n.now
 	}
 	if n.replica != nil {
-		return min(wakeup, n.replica.member.NextWakeup(), n.replica.publisher.NextWakeup())
+		return min(wakeup, n.replica.Member.NextWakeup(), n.replica.publisher.NextWakeup())
 	}
 	return wakeup
 }
@@ -249,18 +249,5 @@ func (n routerEffects) FindChecksum(index uint64) (checksum uint64, found bool) 
 	if n.replica == nil {
 		return 0, false
 	}
-	return n.replica.member.FindChecksum(index)
-}
-
-// Administer drops request if the replica stops first. The originating router then resends it.
-func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {
-	n.internal = append(n.internal, CoreFunc{Run: func(core *replica.Core) {
-		core.Administer(request, func(response *wire.Response) {
-			if status := response.GetStatus(); status != nil {
-				n.effects.AddConditions(status, Func(func(*Node) { done(response) }))
-			} else {
-				done(response)
-			}
-		})
-	}})
+	return n.replica.Member.FindChecksum(index)
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/apply"
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/consensus/logcache"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/logstream"
@@ -15,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Workers does the blocking work of one Replica, in either role. Its methods are called during a round, and must only
@@ -29,8 +31,8 @@ type Workers interface {
 	Stop(cause error)
 }
 
-// member is what replica.Core and subscriber.Core have in common.
-type member interface {
+// Member is what replica.Core and subscriber.Core have in common.
+type Member interface {
 	Advance(now time.Duration)
 	Step(peer string, message *peerwire.PeerMessage)
 	ReportPeerDown(peer string)
@@ -41,15 +43,18 @@ type member interface {
 	NextWakeup() time.Duration
 	StopReason() error
 	Genesis() *peerwire.Genesis
+	IsCaughtUp() bool
+	Status() *wire.ReplicaStatus
+	TruncationLimits() consensus.TruncationLimits
 	FindChecksum(index uint64) (checksum uint64, found bool)
 }
 
 // Replica is one start of a voter or a subscriber on an open data directory.
 type Replica struct {
-	// One of Core and Subscriber is nil. The other belongs to the node between Attach and Detach, except for Core.Log.
+	// One of Core and Subscriber is nil. The other is also Member, and belongs to the node between Attach and Detach, except for Core.Log.
 	Core       *replica.Core
 	Subscriber *subscriber.Core
-	member     member
+	Member     Member
 	workers    Workers
 	// node is nil until Attach, which passes on initialPeers.
 	node         *Node
@@ -67,8 +72,8 @@ type Replica struct {
 }
 
 // finishOpen returns the input that attaches r to a Node.
-func (r *Replica) finishOpen(core member, log *logstream.Log, machine *state.Machine, settings timing.Settings) Attach {
-	r.member, r.log = core, log
+func (r *Replica) finishOpen(core Member, log *logstream.Log, machine *state.Machine, settings timing.Settings) Attach {
+	r.Member, r.log = core, log
 	send := memberEffects{r}.Send
 	r.publisher = logstream.NewPublisher(log, core.Genesis(), logstream.GetHeartbeatInterval(settings), send)
 	return Attach{r, machine}
@@ -98,7 +103,7 @@ type Attach struct {
 
 func (a Attach) applyTo(n *Node) {
 	n.replica, a.Replica.node = a.Replica, n
-	n.setGenesis(a.Replica.member.Genesis())
+	n.setGenesis(a.Replica.Member.Genesis())
 	if core := n.Subscriber(); core != nil {
 		core.SetMinGeneration(n.minGeneration)
 	}
@@ -137,7 +142,7 @@ type Applied struct {
 
 func (a Applied) applyTo(n *Node) {
 	if n.replica == a.Replica {
-		n.replica.member.FinishApply(a.Batches, a.Output)
+		n.replica.Member.FinishApply(a.Batches, a.Output)
 	}
 }
 
@@ -151,7 +156,7 @@ func (i Installed) applyTo(n *Node) {
 	if n.replica == i.Replica {
 		n.replaceMachine(i.Machine)
 		position := i.Machine.Position()
-		n.replica.member.ResetState(position)
+		n.replica.Member.ResetState(position)
 		if n.Core() != nil {
 			restartVoterLog(n.replica.log, position)
 		}

@@ -55,6 +55,9 @@ func (c *Core) receiveConfiguration(configuration *peerwire.StreamConfiguration,
 // replaced while this subscriber was away.
 func (c *Core) updateCandidates() {
 	addressByName := maps.Clone(c.options.Voters)
+	for _, listed := range c.log.Directory().GetSubscribers() {
+		delete(addressByName, listed.Name) // An operator can list gateways among the peers.
+	}
 	for _, member := range c.members.configuration.GetMembership().GetMembers() {
 		if !member.GatewayOnly {
 			addressByName[member.Name] = member.PeerAddress

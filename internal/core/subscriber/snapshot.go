@@ -63,10 +63,9 @@ func (c *Core) FailSnapshot() {
 }
 
 // OfferSnapshot offers the state at position that Effects.FetchSnapshot has delivered. If it returns true, the caller
-// installs that state after the queued entries and calls ResetState. Otherwise the caller discards it.
+// installs that state after the queued entries and calls ResetState. Otherwise it calls FailSnapshot.
 func (c *Core) OfferSnapshot(position state.Position) bool {
 	if c.stopReason != nil || position.Index <= c.delivery.lastIndex {
-		c.FailSnapshot()
 		return false
 	}
 	c.options.Logger.Info("installing a snapshot", "index", position.Index)

@@ -6,7 +6,6 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/router"
-	"github.com/rookline/lockcell/internal/core/topology"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -44,7 +43,7 @@ func (c *Core) updateView() {
 
 // HasVoterAsParent reports whether the subscriber may have children. The two levels exclude a lasting cycle.
 func (c *Core) HasVoterAsParent() bool {
-	return c.parent.Name != "" && c.parent.Distance != topology.GatewayInZone
+	return c.parent.Name != "" && !c.parent.Status.IsSubscriber
 }
 
 // IsCaughtUp reports whether the state is a current one of the cell.

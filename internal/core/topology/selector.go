@@ -109,7 +109,7 @@ func (s *Selector) ReportDown(name string, now time.Duration) {
 
 // Parent describes the result of Select. Its Name is empty if no candidate is usable.
 type Parent struct {
-	Candidate
+	Name   string
 	Status *peerwire.ParentStatus
 	// IsSilent says that Status is outdated, and no other candidate answers.
 	IsSilent bool
@@ -138,7 +138,7 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	}
 	s.primary = cmp.Or(best.status.Primary, s.primary)
 	s.updateContacts()
-	return Parent{best.Candidate, best.status, best.grade == gradeSilentParent}
+	return Parent{best.Name, best.status, best.grade == gradeSilentParent}
 }
 
 // findBestProgress disregards the index of the primary, which is always ahead, and of a candidate without a primary,

@@ -100,6 +100,7 @@ type Credentials struct {
 type CreateReplicaRequest struct {
 	Index         int
 	IsGatewayOnly bool
+	Zone          string
 	// HasOwnMachine is true if its machine runs no other member and no worker.
 	HasOwnMachine     bool
 	Replica, Operator Credentials

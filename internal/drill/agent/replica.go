@@ -71,7 +71,7 @@ func (r *run) createReplica(ctx context.Context, request CreateReplicaRequest) (
 	if advertised, err = created.assignAddresses(ctx, name); err != nil {
 		return advertised, err
 	}
-	advertised.IsGatewayOnly = request.IsGatewayOnly
+	advertised.IsGatewayOnly, advertised.Zone = request.IsGatewayOnly, request.Zone
 	if created.logPath, err = r.prepareResultPath(logDirectory, name+".log"); err != nil {
 		return advertised, err
 	}

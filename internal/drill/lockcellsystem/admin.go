@@ -47,6 +47,7 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 	return system.Status{
 		IsPrimary: status.GetRole() == wire.RolePrimary, IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
 		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(), Version: status.GetVersion(),
+		IsSubscriber: status.GetIsSubscriber(),
 		IsVoter: slices.ContainsFunc(status.GetMembers(), func(member *wire.MemberStatus) bool {
 			return member.GetName() == a.replica.Name && member.GetVoter()
 		}),

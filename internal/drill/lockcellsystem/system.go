@@ -53,6 +53,10 @@ func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error
 	member := launch.Members[launch.Index]
 	config.Environment = append(config.Environment,
 		"LOCKCELL_ADVERTISE_CLIENT="+member.FormatAddress(member.ClientPort), "LOCKCELL_ADVERTISE_HTTP="+member.FormatAddress(member.HTTPPort))
+	config.Environment = append(config.Environment, "LOCKCELL_ZONE="+member.Zone)
+	if member.IsGatewayOnly {
+		config.Environment = append(config.Environment, "LOCKCELL_ROLE=gateway")
+	}
 	err := applyOptions(&config, launch.Options)
 	return config, err
 }

@@ -1,10 +1,13 @@
 package runner
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -19,9 +22,8 @@ func (c *cell) startGateways(ctx context.Context, command script.StartGateways) 
 	if err := startFirstProcesses(ctx, gateways); err != nil {
 		return err
 	}
-	// The cell accepts one membership change at a time.
 	for _, gateway := range gateways {
-		if err := c.administerCell(ctx, wire.Administer_ADD_MEMBER, gateway); err != nil {
+		if err := c.addGateway(ctx, gateway); err != nil {
 			return err
 		}
 	}
@@ -29,6 +31,26 @@ func (c *cell) startGateways(ctx context.Context, command script.StartGateways) 
 		return nil
 	}
 	return c.waitUntilHealthy(ctx, recoveryTimeout)
+}
+
+// addGateway makes gateway a member if it is no subscriber, as with the --server-binary of release 65b3af6.
+func (c *cell) addGateway(ctx context.Context, gateway *replica) error {
+	var status system.Status
+	err := waitUntil(ctx, stepTimeout, "get the status of "+gateway.Name, func(ctx context.Context) (err error) {
+		status, err = c.observeReplica(ctx, gateway)
+		return cmp.Or(err, requireAnswer(status))
+	})
+	if err != nil || status.IsSubscriber {
+		return err
+	}
+	return c.administerCell(ctx, wire.Administer_ADD_MEMBER, gateway)
+}
+
+func requireAnswer(status system.Status) error {
+	if status.Version == "" {
+		return fmt.Errorf("no answer: %s", status.Problem)
+	}
+	return nil
 }
 
 func startFirstProcesses(ctx context.Context, members []*replica) error {

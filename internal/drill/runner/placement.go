@@ -47,13 +47,13 @@ func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
 		if index >= replicaCount {
 			request.Index, request.IsGatewayOnly = index-replicaCount, true
 		}
+		request.Zone = cmp.Or(m.Zone, c.plan.zones.selectInTurn(request.Index))
 		member, err := c.createMember(ctx, m, request)
 		if err != nil {
 			return err
 		}
 		members = append(members, member)
-		zone := cmp.Or(m.Zone, c.plan.zones.selectInTurn(request.Index))
-		c.replicas = append(c.replicas, &replica{Member: member, machine: m, zone: zone, state: stateUnstarted})
+		c.replicas = append(c.replicas, &replica{Member: member, machine: m, zone: request.Zone, state: stateUnstarted})
 	}
 	c.recorder.update(func(run *history.Run) {
 		run.Replicas, run.Gateways = listNames(c.replicas[:replicaCount]), listNames(c.replicas[replicaCount:])

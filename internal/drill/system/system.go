@@ -84,7 +84,7 @@ const (
 // Member is a replica and the ports at which it is reached.
 type Member struct {
 	Name          string
-	Host          string
+	Host, Zone    string
 	IsGatewayOnly bool
 	// Faults between replicas affect PeerPort and, with nftables, AuxiliaryPort.
 	PeerPort, AuxiliaryPort int
@@ -123,6 +123,8 @@ type Status struct {
 	// IsVoter is true if the replica lists itself as a voter. Only a MembershipAdmin must set it.
 	IsVoter   bool
 	IsPrimary bool
+	// IsSubscriber says that a gateway joins the cell by itself.
+	IsSubscriber bool
 	// IsReady is true on a caught-up voter that has a primary. Otherwise Problem gives the cause.
 	IsReady bool
 	Problem string

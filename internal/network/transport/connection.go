@@ -123,6 +123,7 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 }
 
 func (c *connection) handleMessage(message []byte) error {
+	c.link.mesh.senderByName[c.peer.name] = c.link
 	return c.link.mesh.config.Handler.HandleMessage(c.peer.name, message)
 }
 

@@ -130,6 +130,9 @@ func (l *link) runTick(mayRetryDial bool) {
 	if !l.isKnown() {
 		l.cancelDials()
 		delete(l.mesh.linkByEndpoint, l.endpoint)
+		if l.mesh.senderByName[l.name] == l {
+			delete(l.mesh.senderByName, l.name)
+		}
 		if l.mesh.linkByName[l.name] == nil {
 			l.mesh.sentBytes.counterByPeer.Delete(l.name)
 		}

@@ -94,8 +94,10 @@ type Mesh struct {
 	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
 	linkByName     map[string]*link
 	linkByEndpoint map[endpoint]*link
-	nextTickAt     time.Time
-	failedDials    mailbox.Mailbox[*dial]
+	// senderByName holds the link on which the latest message from each name has arrived.
+	senderByName map[string]*link
+	nextTickAt   time.Time
+	failedDials  mailbox.Mailbox[*dial]
 
 	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
 	processIDByEndpoint sync.Map
@@ -120,7 +122,7 @@ func NewMesh(config MeshConfig) *Mesh {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
-		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
+		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{}, senderByName: map[string]*link{},
 		hello: &peerwire.PeerHello{
 			PeerAddress: config.Address, ProcessId: rand.Uint64() | 1, ExcludesEarlierReleases: true,
 		},
@@ -166,7 +168,17 @@ func (m *Mesh) GetPeerAddress(peer string) string {
 // Send queues message until Flush, and does not retain it. It drops the message if the peer is unknown.
 // If a queued message is lost, HandleReconnect follows on both sides once the peer is reachable.
 func (m *Mesh) Send(peer string, lane Lane, message wire.Message) {
-	switch l, size := m.linkByName[peer], message.SizeVT(); {
+	m.enqueue(m.linkByName[peer], peer, lane, message)
+}
+
+// Reply is Send on the link that the latest message from peer has used. The peer needs no address in SetPeers, and can
+// have moved. If it has none, it gets the message only while it keeps a connection.
+func (m *Mesh) Reply(peer string, lane Lane, message wire.Message) {
+	m.enqueue(m.senderByName[peer], peer, lane, message)
+}
+
+func (m *Mesh) enqueue(l *link, peer string, lane Lane, message wire.Message) {
+	switch size := message.SizeVT(); {
 	case size > maxMessageBytes:
 		m.config.Logger.Error("peer message dropped", "peer", peer, "bytes", size, "limit", maxMessageBytes)
 	case l != nil:

@@ -8,6 +8,10 @@ type Member struct {
 	PeerAddress string `json:"peer_address"`
 	Voter       bool   `json:"voter"`
 	GatewayOnly bool   `json:"gateway_only"`
+	// Role is "voter", "learner" or "gateway".
+	Role string `json:"role"`
+	Zone string `json:"zone,omitempty"`
+	*Subscription
 	// ClientAddress and HTTPAddress are empty until the member has advertised them.
 	ClientAddress string `json:"client_address,omitempty"`
 	HTTPAddress   string `json:"http_address,omitempty"`
@@ -17,6 +21,12 @@ type Member struct {
 	// NewPeerAddress is set if the member has moved away from PeerAddress.
 	NewPeerAddress string `json:"new_peer_address,omitempty"`
 	*MemberProgress
+}
+
+// Subscription is what a gateway that subscribes to the log has last reported.
+type Subscription struct {
+	Parent string `json:"parent"`
+	LagMs  uint32 `json:"lag_ms"`
 }
 
 // MemberProgress is what only the primary knows about a member.
@@ -87,6 +97,15 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
 	converted.ClientAddress, converted.HTTPAddress = member.GetClientAddress(), member.GetHttpAddress()
+	converted.Role, converted.Zone = "learner", member.GetZone()
+	if member.GetVoter() {
+		converted.Role = "voter"
+	} else if member.GetGatewayOnly() {
+		converted.Role = "gateway"
+	}
+	if member.GetParent() != "" {
+		converted.Subscription = &Subscription{Parent: member.GetParent(), LagMs: member.GetLagMs()}
+	}
 	converted.Answers = member.GetAnswers()
 	converted.LostData = member.GetLostData()
 	converted.NewPeerAddress = member.GetNewPeerAddress()

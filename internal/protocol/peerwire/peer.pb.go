@@ -501,6 +501,7 @@ type ParentStatus struct {
 	Sequence             uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sender is a current voter, or a current gateway whose parent is a voter.
 	AcceptsChildren bool `protobuf:"varint,4,opt,name=accepts_children,json=acceptsChildren,proto3" json:"accepts_children,omitempty"`
+	IsSubscriber    bool `protobuf:"varint,16,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// The oldest entry that the sender retains.
 	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The latest state that a voter has confirmed.
@@ -578,6 +579,13 @@ func (x *ParentStatus) GetSequence() uint64 {
 func (x *ParentStatus) GetAcceptsChildren() bool {
 	if x != nil {
 		return x.AcceptsChildren
+	}
+	return false
+}
+
+func (x *ParentStatus) GetIsSubscriber() bool {
+	if x != nil {
+		return x.IsSubscriber
 	}
 	return false
 }
@@ -3188,12 +3196,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x124\n" +
 	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\x12-\n" +
-	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\"\xfe\x04\n" +
+	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\"\xa3\x05\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
-	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12\x1f\n" +
+	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12#\n" +
+	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x129\n" +
 	"\tconfirmed\x18\x06 \x01(\v2\x1b.lockcell.v1.ConfirmedStateR\tconfirmed\x12\x18\n" +

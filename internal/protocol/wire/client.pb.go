@@ -8971,6 +8971,8 @@ type ReplicaStatus struct {
 	Conditions []*HealthCondition `protobuf:"bytes,15,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// That of the replica's state. It is 0 without one, and in releases before state format 5.
 	StateFormat uint32 `protobuf:"varint,16,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// The member runs with --role gateway.
+	IsSubscriber bool `protobuf:"varint,90,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// That of the replica's state. A restore raises it. It is 0 in releases before state format 6.
 	Generation    uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -9117,6 +9119,13 @@ func (x *ReplicaStatus) GetStateFormat() uint32 {
 		return x.StateFormat
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetIsSubscriber() bool {
+	if x != nil {
+		return x.IsSubscriber
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetGeneration() uint64 {
@@ -10213,7 +10222,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xc2\x04\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xe7\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -10233,7 +10242,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x0f \x03(\v2\x1c.lockcell.v1.HealthConditionR\n" +
 	"conditions\x12!\n" +
-	"\fstate_format\x18\x10 \x01(\rR\vstateFormat\x12\x1e\n" +
+	"\fstate_format\x18\x10 \x01(\rR\vstateFormat\x12#\n" +
+	"\ris_subscriber\x18Z \x01(\bR\fisSubscriber\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x1e \x01(\x04R\n" +
 	"generation\"\x98\x01\n" +

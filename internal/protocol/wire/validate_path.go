@@ -37,6 +37,9 @@ func validateLeafPath(path string) *Error {
 	return ValidatePath(path)
 }
 
+// ValidateName accepts text of up to MaxNameBytes without control characters. The error names field.
+func ValidateName(field, name string) *Error { return validateText(field, name, MaxNameBytes) }
+
 func validateText(field, text string, maxBytes int) *Error {
 	if len(text) > maxBytes {
 		return newInvalidError("%s has %d bytes; the limit is %d", field, len(text), maxBytes)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,9 +44,12 @@ type Options struct {
 // Cell is a set of replicas on loopback ports. Its methods fail the test on any error.
 type Cell struct {
 	Replicas []*Replica
+	// Gateways are the subscribers of AddGateway.
+	Gateways []*Replica
 
 	t           testing.TB
 	environment server.Environment
+	ports       *localcell.PortReservations
 	proxies     []*network.Proxy
 }
 
@@ -53,6 +57,7 @@ type Cell struct {
 func New(t testing.TB, options Options) *Cell {
 	t.Helper()
 	cell, ports, peers := &Cell{t: t, environment: server.SystemEnvironment{}}, &localcell.PortReservations{}, map[string]string{}
+	cell.ports = ports
 	t.Cleanup(func() { assert.NoError(t, ports.Close()) })
 	if options.OnVirtualTime {
 		cell.environment = virtualtime.NewEnvironment()
@@ -100,6 +105,19 @@ func (c *Cell) StartReplicas() {
 	}
 }
 
+// AddGateway returns a gateway that has not started, with the settings of the first replica and only the voters as peers.
+func (c *Cell) AddGateway() *Replica {
+	c.t.Helper()
+	addresses, err := c.ports.ReserveAddresses()
+	require.NoError(c.t, err)
+	first := c.Replicas[0]
+	gateway := newReplica(c.t, localcell.FormatGatewayName(len(c.Gateways)), addresses, first.Peers)
+	gateway.Role, gateway.Environment, gateway.Dial, gateway.Insecure = server.RoleGateway, c.environment, first.Dial, first.Insecure
+	gateway.Timing, gateway.Storage.LogSegmentBytes = first.Timing, first.Storage.LogSegmentBytes
+	c.Gateways = append(c.Gateways, gateway)
+	return gateway
+}
+
 // Initialize forms the cell and waits until it is healthy.
 func (c *Cell) Initialize() {
 	c.t.Helper()
@@ -111,11 +129,11 @@ func (c *Cell) Initialize() {
 // Stop stops the running replicas. If the test has failed, it first prints the end of each log.
 func (c *Cell) Stop() {
 	if c.t.Failed() {
-		for _, replica := range c.Replicas {
+		for _, replica := range slices.Concat(c.Replicas, c.Gateways) {
 			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, celltest.FormatLogTail(replica.ReadLog()))
 		}
 	}
-	for _, replica := range c.Replicas {
+	for _, replica := range slices.Concat(c.Gateways, c.Replicas) {
 		replica.Stop()
 	}
 }

@@ -138,6 +138,7 @@ func (e gatewayEngine) offerSnapshot(snapshot *disk) {
 	position, err := state.ReadPosition(snapshot.store)
 	s.requireNoError(err)
 	if !e.subscriber.OfferSnapshot(position) {
+		e.subscriber.FailSnapshot()
 		return
 	}
 	if snapshot.divergedIndex != 0 {

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/subscriber"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// spoolSpaceDivisor leaves most of the free space to the snapshot beside which a subscriber spools entries.
+	spoolSpaceDivisor = 4
+	// unknownSpaceSpoolBytes applies on a file system that does not report its free space.
+	unknownSpaceSpoolBytes = 1 << 30
+)
+
+// openSubscriber starts the core of a gateway.
+func (e *engine) openSubscriber() (node.Attach, error) {
+	s := e.server
+	config, addresses := &s.config, s.directory.own
+	voters := maps.Clone(config.Peers)
+	delete(voters, config.Name)
+	return node.OpenSubscriber(e.directory, subscriber.Options{
+		Name: config.Name, Zone: config.Zone, Voters: voters, Timing: config.Timing,
+		PeerAddress: config.Peers[config.Name], ClientAddress: addresses.ClientAddress, HTTPAddress: addresses.HttpAddress,
+		MaxSpoolBytes: cmp.Or(e.directory.MeasureSpace().FreeBytes/spoolSpaceDivisor, unknownSpaceSpoolBytes),
+		Random:        newRandom(), Logger: s.logger,
+	}, e, config.Environment.ReadClock)
+}
+
+// WriteLog implements node.SubscriberWorkers.
+func (e *engine) WriteLog(writes []subscriber.LogWrite) { e.subscriberLogInbox.Put(writes...) }
+
+// runSubscriberLogWriter is runLogWriter for a subscriber.
+func (e *engine) runSubscriberLogWriter() error {
+	core, maintenanceTicker := e.replica.Subscriber, time.NewTicker(maintenanceInterval)
+	defer maintenanceTicker.Stop()
+	for {
+		var err error
+		select {
+		case <-e.subscriberLogInbox.Ready:
+			writes := e.subscriberLogInbox.TakeAll(nil)
+			err = subscriber.WriteLog(e.directory.Log(), writes)
+			if err == nil {
+				// The acknowledgement shares a later round. One for each write would double the loop's wake-ups.
+				e.server.inbox.PutWithoutWakeup(node.ReplicaFunc{Replica: e.replica, Run: func() { core.FinishWrite(writes) }})
+			}
+		case <-e.snapshots.fetched:
+			err = e.awaitInstallation()
+		case <-maintenanceTicker.C:
+			isCaughtUp, _ := callReplica(e, core.IsCaughtUp)
+			err = e.maintainDirectory(maintenance{e.getTruncationLimits(), isCaughtUp})
+		case <-e.ctx.Done():
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// addSubscribers adds the registered gateways to the members in status.
+func (s *server) addSubscribers(status *wire.ReplicaStatus) {
+	machine := s.machine.Load()
+	if machine == nil || len(status.Members) == 0 {
+		return
+	}
+	for _, listed := range machine.GetSubscribers().Subscribers {
+		status.Members = append(status.Members, &wire.MemberStatus{
+			Name: listed.Name, Zone: listed.Zone, GatewayOnly: true, Parent: listed.Parent, LagMs: listed.LagMs,
+			PeerAddress: listed.PeerAddress, ClientAddress: listed.ClientAddress, HttpAddress: listed.HttpAddress,
+			Reachable: true, CaughtUp: listed.IsReady,
+		})
+	}
+}
