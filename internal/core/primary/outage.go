@@ -114,9 +114,10 @@ type primaryContact struct {
 	stampAppliedAt time.Duration
 }
 
-// MaybeRestartContactProbe ends each round. A proof of contact counts only within one primary's term.
+// MaybeRestartContactProbe ends each round. A proof of contact counts only within one primary's term, and a
+// probe above a truncated log would get none for a long time.
 func (p *Proposer) MaybeRestartContactProbe() {
-	if p.node.Primary() == "" || p.contact.probeTerm != p.node.Term() {
+	if p.node.Primary() == "" || p.contact.probeTerm != p.node.Term() || p.log.LastIndex() < p.contact.probeIndex {
 		p.startContactProbe()
 	}
 }

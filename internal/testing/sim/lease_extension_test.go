@@ -447,3 +447,27 @@ func TestShortRestartOfAMajorityExtendsNoLease(t *testing.T) {
 		knownissue.ExpectFailure(t, "chronicles-1", s.result.Coverage[stateLeasesExtended] == extensionCount)
 	})
 }
+
+// The returning primary proves its contact with the new one although its own log was longer before the truncation.
+func TestFormerPrimaryWithATruncatedLogExtendsNoLeaseAgain(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.addClientWithSession(wire.DefaultSessionLease)
+		former, heal := hosts[0], s.network.addRule(newPartition(hosts[0]))
+		hosts[1].kill()
+		hosts[2].kill()
+		for range 100 {
+			s.sendOnce(former, s.newPutRequest(filePaths[0]))
+			s.runFor(2 * time.Millisecond)
+		}
+		s.runFor(3 * time.Second)
+		startHosts(hosts[1:]...)
+		s.waitUntil("a primary is elected", func() bool { return hosts[1].isReady() })
+		heal()
+		s.waitUntilHealthy()
+		s.runFor(time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		s.requireSuccess(s.sendOnce(former, newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, former.name, "")))
+		s.runFor(time.Second)
+		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "the transfer extends no lease")
+	})
+}
