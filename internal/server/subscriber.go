@@ -24,10 +24,16 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 	voters := maps.Clone(config.Peers)
 	delete(voters, config.Name)
 	return node.OpenSubscriber(e.directory, subscriber.Options{
-		Name: config.Name, Zone: config.Zone, Voters: voters, Timing: config.Timing,
-		PeerAddress: config.Peers[config.Name], ClientAddress: addresses.ClientAddress, HTTPAddress: addresses.HttpAddress,
+		Name:          config.Name,
+		Zone:          config.Zone,
+		Voters:        voters,
+		Timing:        config.Timing,
+		PeerAddress:   config.Peers[config.Name],
+		ClientAddress: addresses.ClientAddress,
+		HTTPAddress:   addresses.HttpAddress,
 		MaxSpoolBytes: cmp.Or(e.directory.MeasureSpace().FreeBytes/spoolSpaceDivisor, unknownSpaceSpoolBytes),
-		Random:        newRandom(), Logger: s.logger,
+		Random:        newRandom(),
+		Logger:        s.logger,
 	}, e, config.Environment.ReadClock)
 }
 
@@ -46,7 +52,9 @@ func (e *engine) runSubscriberLogWriter() error {
 			err = subscriber.WriteLog(e.directory.Log(), writes)
 			if err == nil {
 				// The acknowledgement shares a later round. One for each write would double the loop's wake-ups.
-				e.server.inbox.PutWithoutWakeup(node.ReplicaFunc{Replica: e.replica, Run: func() { core.FinishWrite(writes) }})
+				e.server.inbox.PutWithoutWakeup(
+					node.ReplicaFunc{Replica: e.replica, Run: func() { core.FinishWrite(writes) }},
+				)
 			}
 		case <-e.snapshots.fetched:
 			err = e.awaitInstallation()

@@ -69,7 +69,10 @@ func TestGatewaysJoinServeAndVanishWithoutAnOperator(t *testing.T) {
 		celltest.RequireContent(t, user, "/earlier", "from a snapshot")
 		celltest.PutFile(t, user, "/later", "through the tree")
 		celltest.RequireContent(t, writer, "/later", "through the tree")
-		require.Nil(t, administer(ctx, cell.Gateways[leaf], &wire.Administer{Action: wire.Administer_CHECK_STOP, Name: leafName}))
+		require.Nil(
+			t,
+			administer(ctx, cell.Gateways[leaf], &wire.Administer{Action: wire.Administer_CHECK_STOP, Name: leafName}),
+		)
 		addition := &wire.Administer{Action: wire.Administer_ADD_MEMBER, Name: leafName, PeerAddress: "localhost:1"}
 		require.Contains(t, administer(ctx, primary, addition).GetMessage(), "joins and leaves by itself")
 

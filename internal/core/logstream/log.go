@@ -36,8 +36,8 @@ func MeasureEntries(entries ...logwire.CommittedEntry) (sizeBytes int) {
 	return sizeBytes
 }
 
-// Log is the committed log of one start of a member, with the latest confirmed checksum, configuration and directory. The newest
-// entries are in memory, because they are passed on before they are stored. A reader never delays the log's
+// Log is the committed log of one start of a member, with the latest confirmed checksum, configuration and directory.
+// The newest entries are in memory, because they are passed on before they are stored. A reader never delays the log's
 // truncation: one that has fallen behind FirstIndex needs a snapshot.
 type Log struct {
 	stored raftlog.MemoryView

@@ -43,7 +43,8 @@ func (n *Node) serveChildren() {
 	)
 }
 
-// CanSendSnapshot reports whether the state is a current one that satisfies request. A primary leaves that to its backups.
+// CanSendSnapshot reports whether the state is a current one that satisfies request. A primary leaves that to its
+// backups.
 func (n *Node) CanSendSnapshot(request *peerwire.SnapshotRequest) bool {
 	if core := n.Core(); core != nil && core.IsPrimary() && !core.IsSoleVoter() {
 		return false

@@ -51,7 +51,8 @@ type Member interface {
 
 // Replica is one start of a voter or a subscriber on an open data directory.
 type Replica struct {
-	// One of Core and Subscriber is nil. The other is also Member, and belongs to the node between Attach and Detach, except for Core.Log.
+	// One of Core and Subscriber is nil. The other is also Member, and belongs to the node between Attach and Detach,
+	// except for Core.Log.
 	Core       *replica.Core
 	Subscriber *subscriber.Core
 	Member     Member

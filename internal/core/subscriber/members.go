@@ -19,7 +19,8 @@ type members struct {
 	all []topology.Member
 }
 
-// receiveDirectory takes the directory of the parent. Only the choice of a parent and of a snapshot's source depends on it.
+// receiveDirectory takes the directory of the parent. Only the choice of a parent and of a snapshot's source depends on
+// it.
 func (c *Core) receiveDirectory(directory *peerwire.TreeDirectory) {
 	if directory.Checksum != c.log.Directory().GetChecksum() {
 		c.log.SetDirectory(directory)

@@ -57,7 +57,10 @@ func (c *Core) isListed() bool {
 // addRegistrationCondition explains why clients do not find a gateway that is ready.
 func (c *Core) addRegistrationCondition(status *wire.ReplicaStatus) {
 	subscribers := c.log.Directory().GetSubscribers()
-	index := slices.IndexFunc(subscribers, func(listed *logwire.Registration) bool { return listed.Name == c.options.Name })
+	index := slices.IndexFunc(
+		subscribers,
+		func(listed *logwire.Registration) bool { return listed.Name == c.options.Name },
+	)
 	var cause string
 	switch {
 	case !status.Ready:
@@ -71,5 +74,10 @@ func (c *Core) addRegistrationCondition(status *wire.ReplicaStatus) {
 	default:
 		return
 	}
-	status.AddCondition(wire.ConditionSeverity_WARNING, "gateway_unregistered", "clients cannot discover this gateway: %s", cause)
+	status.AddCondition(
+		wire.ConditionSeverity_WARNING,
+		"gateway_unregistered",
+		"clients cannot discover this gateway: %s",
+		cause,
+	)
 }

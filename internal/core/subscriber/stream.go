@@ -121,7 +121,7 @@ func (c *Core) sendSubscriptions() {
 	c.parents.VisitContacts(func(name string) {
 		subscription := &peerwire.Subscription{
 			Nonce: s.nonce, Sequence: s.sequence, ConfigurationChecksum: configurationChecksum,
-DirectoryChecksum: c.log.Directory().GetChecksum(),
+			DirectoryChecksum: c.log.Directory().GetChecksum(),
 		}
 		if name == c.parent.Name {
 			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index

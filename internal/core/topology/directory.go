@@ -17,7 +17,8 @@ import (
 func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *peerwire.TreeDirectory {
 	// Both versions only rise, so their sum orders the directories of different voters well enough for a hint.
 	clients := &wire.MemberDirectory{
-		MembershipVersion: members.GetMembershipVersion() + listing.Version, Members: slices.Clone(members.GetMembers()),
+		MembershipVersion: members.GetMembershipVersion() + listing.Version,
+		Members:           slices.Clone(members.GetMembers()),
 	}
 	directory := &peerwire.TreeDirectory{}
 	for _, s := range listing.Subscribers {
@@ -30,7 +31,11 @@ func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *p
 		})
 		if s.IsReady {
 			clients.Members = append(clients.Members, &wire.MemberAddresses{
-				Name: s.Name, Zone: s.Zone, ClientAddress: s.ClientAddress, HttpAddress: s.HttpAddress, GatewayOnly: true,
+				Name:          s.Name,
+				Zone:          s.Zone,
+				ClientAddress: s.ClientAddress,
+				HttpAddress:   s.HttpAddress,
+				GatewayOnly:   true,
 			})
 		}
 	}

@@ -3,5 +3,6 @@ package logwire
 // HasListingOf reports whether r and other, which can be nil, give clients and other members the same information.
 func (r *Registration) HasListingOf(other *Registration) bool {
 	return other != nil && r.Name == other.Name && r.Zone == other.Zone && r.IsReady == other.IsReady &&
-		r.PeerAddress == other.PeerAddress && r.ClientAddress == other.ClientAddress && r.HttpAddress == other.HttpAddress
+		r.PeerAddress == other.PeerAddress && r.ClientAddress == other.ClientAddress &&
+		r.HttpAddress == other.HttpAddress
 }
