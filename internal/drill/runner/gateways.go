@@ -23,7 +23,7 @@ func (c *cell) startGateways(ctx context.Context, command script.StartGateways) 
 		return err
 	}
 	for _, gateway := range gateways {
-		if err := c.addGateway(ctx, gateway); err != nil {
+		if err := c.changeMembership(ctx, wire.Administer_ADD_MEMBER, gateway); err != nil {
 			return err
 		}
 	}
@@ -33,17 +33,20 @@ func (c *cell) startGateways(ctx context.Context, command script.StartGateways) 
 	return c.waitUntilHealthy(ctx, recoveryTimeout)
 }
 
-// addGateway makes gateway a member if it is no subscriber, as with the --server-binary of release 65b3af6.
-func (c *cell) addGateway(ctx context.Context, gateway *replica) error {
-	var status system.Status
-	err := waitUntil(ctx, stepTimeout, "get the status of "+gateway.Name, func(ctx context.Context) (err error) {
-		status, err = c.observeReplica(ctx, gateway)
-		return cmp.Or(err, requireAnswer(status))
-	})
-	if err != nil || status.IsSubscriber {
-		return err
+// changeMembership adds or removes a running member, unless it is a gateway that joins and leaves by itself. The
+// gateways of a --server-binary of release 65b3af6 do not.
+func (c *cell) changeMembership(ctx context.Context, action wire.Administer_Action, member *replica) error {
+	if member.IsGatewayOnly {
+		var status system.Status
+		err := waitUntil(ctx, stepTimeout, "get the status of "+member.Name, func(ctx context.Context) (err error) {
+			status, err = c.observeReplica(ctx, member)
+			return cmp.Or(err, requireAnswer(status))
+		})
+		if err != nil || status.IsSubscriber {
+			return err
+		}
 	}
-	return c.administerCell(ctx, wire.Administer_ADD_MEMBER, gateway)
+	return c.administerCell(ctx, action, member)
 }
 
 func requireAnswer(status system.Status) error {

@@ -35,7 +35,7 @@ func (c *cell) removeMember(ctx context.Context, target script.Target) error {
 	}
 	c.recorder.printEvent("remove member %s", targets[0].Name)
 	fault := history.Fault{Kind: history.FaultRemove, Start: clock.Now()}
-	if err := c.administerCell(ctx, wire.Administer_REMOVE_MEMBER, targets[0]); err != nil {
+	if err := c.changeMembership(ctx, wire.Administer_REMOVE_MEMBER, targets[0]); err != nil {
 		return err
 	}
 	return c.injectFault(ctx, targets[0], fault, agent.ActionKill, stateRemoved)
@@ -55,7 +55,7 @@ func (c *cell) addMembers(ctx context.Context, selectors []script.Target) error 
 		if err := c.restartReplicas(ctx, []*replica{r}, script.DiskEmpty); err != nil {
 			return err
 		}
-		if err := c.administerCell(ctx, wire.Administer_ADD_MEMBER, r); err != nil {
+		if err := c.changeMembership(ctx, wire.Administer_ADD_MEMBER, r); err != nil {
 			return err
 		}
 	}
