@@ -140,30 +140,20 @@ linters:
       - &exempt-package
         linters: [lll, gocritic]
         text: '^(The line is|initClause:|ruleguard: effect in a condition)'
-        path: '^bench/cmd/lockcell-bench/[^/]+$'
-      - {<<: *exempt-package, path: '^bench/internal/(breadth|echo|etcd|matrix|options|probe|timing|zookeeper)/[^/]+$'}
-      - {<<: *exempt-package, path: '^(client|deploy|examples/dispatch)/[^/]+$'}
-      - {<<: *exempt-package, path: '^client/(cache|election|internal/driver|shards)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/(cli|clientcore|rawclient|server)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/base/(defect|descriptors|invariant|mailbox|shellword)/[^/]+$'}
+        path: '^(client|client/internal/driver|deploy)/[^/]+$'
+      - {<<: *exempt-package, path: '^internal/(cli|clientcore|server)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/cli/(filetree|mirrordirectory|supervisor)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|planner|raftadapter)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/core/(state|watch)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/drill/(agent|checker|command|control|history|launcher)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/drill/(lockcellsystem|network|report|runner|script|textfile)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|node|planner|raftadapter)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(replica|router|state)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/drill/(agent|checker|command|history|lockcellsystem)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/drill/(network|report|runner|script)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/workload(/drivertest|/lockcelldriver)?/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/network/(framing|http2server|localuser|pki|poller|transport)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/network/(http2server|pki|poller|transport)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/protocol/(apijson|health|wire)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/server/(audit|companion|frontend|httpapi)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/server/(latency|localcell|traffic)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/storage/(backup|continuity|datadir|disk)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/storage/(filestore|kv|pebblestore|raftlog)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/testing/(browsertest|celltest|clienttest|disktest|doctest)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/testing/(knownissue|servertest|sim|virtualtime)/[^/]+$'}
-      - {<<: *exempt-package, path: '^test/(audit|compatibility|docs|failure|install)/[^/]+$'}
-      - {<<: *exempt-package, path: '^test/(languages|limits|overload|steadyclient)/[^/]+$'}
-      - {<<: *exempt-package, path: '^test/failure/(connections|disk|failover|gateway)/[^/]+$'}
-      - {<<: *exempt-package, path: '^test/failure/(integrity|membership|network|recovery)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/server/(frontend|httpapi|latency|localcell)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/storage/(backup|continuity|datadir|filestore|kv)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/testing/(servertest|sim)/[^/]+$'}
+      - {<<: *exempt-package, path: '^test/(audit|compatibility)/[^/]+$'}
 
 issues:
   max-issues-per-linter: 0

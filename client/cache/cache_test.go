@@ -41,7 +41,8 @@ func TestCacheValidatesEveryReadAndEvictsTheLeastRecent(t *testing.T) {
 		writeFile("/oversized", make([]byte, maxBytes))
 
 		require.Equal(t, []bool{false, false, true, false, false, false, true, false}, []bool{
-			isHit("/a"), isHit("/b"), isHit("/a"), isHit("/c"), isHit("/oversized"), isHit("/oversized"), isHit("/a"), isHit("/b"),
+			isHit("/a"), isHit("/b"), isHit("/a"), isHit("/c"), isHit("/oversized"), isHit("/oversized"), isHit("/a"),
+			isHit("/b"),
 		})
 		writeFile("/a", []byte("changed"))
 		require.Equal(t, []bool{false, true}, []bool{isHit("/a"), isHit("/a")})

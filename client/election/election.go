@@ -36,7 +36,9 @@ type Leader struct {
 //
 // Run resigns and returns when ctx ends, when lead returns while its context is live (with that
 // result), or when the cell rejects the candidate.
-func Run(ctx context.Context, cell *client.Client, config Config, lead func(ctx context.Context, lock *client.Lock) error) error {
+func Run(
+	ctx context.Context, cell *client.Client, config Config, lead func(ctx context.Context, lock *client.Lock) error,
+) error {
 	for {
 		session, err := cell.NewSession(ctx, config.SessionOptions...)
 		if errors.Is(err, client.ErrCellReplaced) {

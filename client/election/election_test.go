@@ -25,12 +25,13 @@ func TestLeadershipMovesAfterAPartitionAndAResignation(t *testing.T) {
 			candidate, network := cell.Connect(client.Config{})
 			ctx, cancel := context.WithCancel(t.Context())
 			go func() {
-				err := election.Run(ctx, candidate, election.Config{Path: path, Value: []byte(name)}, func(ctx context.Context, _ *client.Lock) error {
-					steps <- name + " leads"
-					<-ctx.Done()
-					steps <- name + " stops: " + context.Cause(ctx).Error()
-					return nil
-				})
+				err := election.Run(ctx, candidate, election.Config{Path: path, Value: []byte(name)},
+					func(ctx context.Context, _ *client.Lock) error {
+						steps <- name + " leads"
+						<-ctx.Done()
+						steps <- name + " stops: " + context.Cause(ctx).Error()
+						return nil
+					})
 				if !errors.Is(err, context.Canceled) {
 					steps <- name + " fails: " + err.Error()
 				}
@@ -56,7 +57,9 @@ func TestLeadershipMovesAfterAPartitionAndAResignation(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		resignTime := time.Now()
 		resignB()
-		for _, expected := range []string{"a leads", "a stops: session is in jeopardy", "b leads", "b stops: context canceled", "a leads"} {
+		for _, expected := range []string{
+			"a leads", "a stops: session is in jeopardy", "b leads", "b stops: context canceled", "a leads",
+		} {
 			require.Equal(t, expected, <-steps)
 		}
 		require.Zero(t, time.Since(resignTime))
@@ -68,11 +71,13 @@ func TestRunResignsWithTheResultOfLead(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		candidate, _ := clienttest.StartCell(t).Connect(client.Config{})
 		expected := errors.New("lead failed")
-		err := election.Run(t.Context(), candidate, election.Config{Path: path}, func(context.Context, *client.Lock) error { return expected })
+		err := election.Run(t.Context(), candidate, election.Config{Path: path},
+			func(context.Context, *client.Lock) error { return expected })
 		require.ErrorIs(t, err, expected)
 		leader, err := election.GetLeader(t.Context(), candidate, path)
 		require.NoError(t, err)
 		require.Zero(t, leader)
-		require.ErrorIs(t, election.Run(t.Context(), candidate, election.Config{Path: "relative"}, nil), client.ErrInvalidArgument)
+		require.ErrorIs(t, election.Run(t.Context(), candidate, election.Config{Path: "relative"}, nil),
+			client.ErrInvalidArgument)
 	})
 }

@@ -25,7 +25,8 @@ func (g *group) requireTable(table *client.ShardTable) {
 	require.Equal(g.t, g.config.ShardCount, table.ShardCount())
 	for index, expected := range g.owners {
 		actual, isOwned := table.GetOwner(index)
-		if require.Equal(g.t, expected.ctx.Err() == nil, isOwned, "shard %d", index); isOwned {
+		require.Equal(g.t, expected.ctx.Err() == nil, isOwned, "shard %d", index)
+		if isOwned {
 			require.Equal(g.t, expected.sequencer, actual.Sequencer)
 			require.Equal(g.t, strconv.Itoa(slices.Index(g.workers, expected.worker)), string(actual.Value))
 		}
@@ -102,7 +103,8 @@ func TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore(t *testing
 		g.addWorkers(1)
 		g.requireTable(table)
 		require.Less(t, int(releaseCount.Load()), g.requireBalance(4))
-		require.InDelta(t, releaseCount.Load(), g.cell.CountRequests()-requestCount, 10, "moves take only their releases")
+		require.InDelta(t, releaseCount.Load(), g.cell.CountRequests()-requestCount, 10,
+			"moves take only their releases")
 		_, err = table.WaitForChange(t.Context(), revision)
 		require.NoError(t, err)
 
@@ -129,8 +131,10 @@ func TestAdministration(t *testing.T) {
 		_, err := shards.Join(ctx, operator, g.config, nil)
 		require.ErrorIs(t, err, client.ErrNotFound)
 		require.ErrorIs(t, operator.CreateGroup(ctx, groupPath, -1), client.ErrInvalidArgument)
-		require.NoError(t, operator.CreateGroup(ctx, groupPath, 4, client.WithStartDelay(0), client.WithRebalanceDelay(0),
-			client.WithMaxShardsPerWorker(3), client.WithMaxConcurrentMoves(2), client.WithReleaseTimeout(time.Second)))
+		require.NoError(t,
+			operator.CreateGroup(ctx, groupPath, 4, client.WithStartDelay(0), client.WithRebalanceDelay(0),
+				client.WithMaxShardsPerWorker(3), client.WithMaxConcurrentMoves(2),
+				client.WithReleaseTimeout(time.Second)))
 		require.NoError(t, operator.PinShard(ctx, groupPath, 2, "light"))
 		require.NoError(t, operator.CordonWorker(ctx, groupPath, "absent"))
 		g.config.Name, g.config.Weight = "heavy", 3
@@ -173,7 +177,9 @@ func TestFollowResumesWithoutRepeatingOrMissingAChange(t *testing.T) {
 		operator := newGroup(t, 0).connectOperator()
 		session, err := operator.NewSession(t.Context())
 		require.NoError(t, err)
-		options := client.JoinOptions{GroupOptions: []client.GroupOption{client.WithShardCount(2), client.WithStartDelay(0)}}
+		options := client.JoinOptions{
+			GroupOptions: []client.GroupOption{client.WithShardCount(2), client.WithStartDelay(0)},
+		}
 		membership, err := session.JoinGroup(t.Context(), groupPath, options)
 		require.NoError(t, err)
 		var grants []*client.ShardGrant

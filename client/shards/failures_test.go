@@ -115,7 +115,8 @@ func TestReportedFailureMovesOnlyThatShard(t *testing.T) {
 		var report sync.Once
 		g.addFaultyWorker(func(ctx context.Context, shard shards.Shard) {
 			isFirst := false
-			if report.Do(func() { isFirst = true }); isFirst {
+			report.Do(func() { isFirst = true })
+			if isFirst {
 				assert.NoError(t, shard.ReportFailure(ctx, errors.New("no\ndisk "+strings.Repeat("é", 200))))
 				<-ctx.Done()
 				assert.ErrorIs(t, context.Cause(ctx), shards.ErrRevoked)
@@ -208,7 +209,9 @@ func TestRefusedFailureReportDelaysNoRetry(t *testing.T) {
 				var attemptCount atomic.Int64
 				var isServed atomic.Bool
 				config := shards.Config{Path: groupPath, ShardCount: 1, Logger: slog.New(slog.DiscardHandler)}
-				config.GroupOptions = []client.GroupOption{client.WithStartDelay(0), client.WithPrepareTimeout(prepareTimeout)}
+				config.GroupOptions = []client.GroupOption{
+					client.WithStartDelay(0), client.WithPrepareTimeout(prepareTimeout),
+				}
 				config.Prepare = func(context.Context, shards.Preparation) (any, error) {
 					if failure == "failed preparation" && attemptCount.Add(1) <= failureCount {
 						return nil, errors.New("no database")

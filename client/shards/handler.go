@@ -53,7 +53,8 @@ func (s Shard) ReportFailure(ctx context.Context, cause error) error {
 }
 
 func (s Shard) logFailure(cause error) {
-	s.worker.config.Logger.Warn("a shard handler is failing", "group", s.worker.config.Path, "shard", s.Index, "error", cause)
+	s.worker.config.Logger.Warn("a shard handler is failing", "group", s.worker.config.Path, "shard", s.Index,
+		"error", cause)
 }
 
 // startFailureReport does not wait for the cell, which refuses reports while its disks are exhausted. A report
@@ -92,7 +93,10 @@ func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) e
 		}
 	}()
 	lock := grant.Lock
-	shard := Shard{Index: grant.Index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session, grant: grant, worker: m.Worker}
+	shard := Shard{
+		Index: grant.Index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session, grant: grant,
+		worker: m.Worker,
+	}
 	task := m.takePreparation(grant)
 	err := lock.RunWhileValid(ctx, func(ctx context.Context) error {
 		returned := make(chan struct{})

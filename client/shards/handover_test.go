@@ -75,7 +75,9 @@ func TestWorkerGetsNoShardBeforeItsWatchIsOpen(t *testing.T) {
 		g := newGroup(t, 10)
 		g.addWorkers(2)
 		cell, network := g.cell.Connect(client.Config{})
-		delayMessages(network, settleTime, func(m clienttest.Message) bool { return m.IsRequest() && m.Request.GetWatch() != nil })
+		delayMessages(network, settleTime, func(m clienttest.Message) bool {
+			return m.IsRequest() && m.Request.GetWatch() != nil
+		})
 		late, joined := new(worker), make(chan *shards.Worker, 1)
 		go func() {
 			member, err := shards.Join(t.Context(), cell, g.config, func(ctx context.Context, shard shards.Shard) {

@@ -41,7 +41,9 @@ type preparationTask struct {
 // startPreparation calls Config.Prepare, if there is one.
 func (m *membership) startPreparation(index int, isGranted bool) *preparationTask {
 	ctx, cancel := context.WithCancel(m.lifetime)
-	task := &preparationTask{startedAt: time.Now(), granted: make(chan struct{}), cancel: cancel, done: make(chan struct{})}
+	task := &preparationTask{
+		startedAt: time.Now(), granted: make(chan struct{}), cancel: cancel, done: make(chan struct{}),
+	}
 	if isGranted {
 		close(task.granted)
 	}
@@ -80,7 +82,8 @@ func (m *membership) answerPreparation(request *client.ShardPreparation, task *p
 		select {
 		case <-done:
 			if task.err != nil {
-				m.config.Logger.Warn("the preparation of a shard failed", "group", m.config.Path, "shard", request.Index, "error", task.err)
+				m.config.Logger.Warn("the preparation of a shard failed", "group", m.config.Path,
+					"shard", request.Index, "error", task.err)
 			}
 			_ = request.Finish(task.err) // The cell cancels a preparation whose report is lost.
 		case <-request.Cancelled():

@@ -19,7 +19,8 @@ func TestWorkerJoinsAgainAfterItsReleaseTimeout(t *testing.T) {
 		g.config.ReleaseTimeout = 2 * time.Second
 		var wasLate atomic.Bool
 		g.addFaultyWorker(func(ctx context.Context, _ shards.Shard) {
-			if <-ctx.Done(); !wasLate.Swap(true) {
+			<-ctx.Done()
+			if !wasLate.Swap(true) {
 				time.Sleep(3 * time.Second)
 			}
 		})

@@ -59,7 +59,9 @@ type ownership struct {
 func newGroup(t *testing.T, shardCount int) *group {
 	t.Helper()
 	config := shards.Config{Path: groupPath, ShardCount: shardCount, Logger: slog.New(slog.DiscardHandler)}
-	config.GroupOptions = []client.GroupOption{client.WithStartDelay(settleTime / 4), client.WithRebalanceDelay(settleTime / 4)}
+	config.GroupOptions = []client.GroupOption{
+		client.WithStartDelay(settleTime / 4), client.WithRebalanceDelay(settleTime / 4),
+	}
 	return &group{t: t, cell: clienttest.StartCell(t), config: config, owners: map[int]ownership{}}
 }
 
@@ -251,7 +253,8 @@ func TestLoadIsProportionalToMoves(t *testing.T) {
 		require.LessOrEqual(t, g.requireBalance(workerCount), 8)
 		replacementRequestCount := g.cell.CountRequests() - startupRequestCount
 		require.Less(t, replacementRequestCount, 60)
-		t.Logf("startup: %d moves, %d requests; one replacement: %d requests", moveCount, startupRequestCount, replacementRequestCount)
+		t.Logf("startup: %d moves, %d requests; one replacement: %d requests", moveCount, startupRequestCount,
+			replacementRequestCount)
 	})
 }
 

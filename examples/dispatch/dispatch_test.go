@@ -53,7 +53,8 @@ func TestLateBookingOfAPausedOwnerIsRejected(t *testing.T) {
 	successorResult := make(chan error, 1)
 	go func() { successorResult <- runWorker(t.Context(), o, func() { time.Sleep(100 * time.Millisecond) }) }()
 	t.Cleanup(func() { require.NoError(t, <-successorResult) })
-	const firstTruckQuery = `SELECT group_concat(worker) FROM bookings WHERE truck = 0 AND time_slot = 0 HAVING count(*) > 0`
+	const firstTruckQuery = `SELECT group_concat(worker) FROM bookings
+		WHERE truck = 0 AND time_slot = 0 HAVING count(*) > 0`
 	var workers string
 	celltest.WaitUntil(t, func() error { return bookings.QueryRow(firstTruckQuery).Scan(&workers) })
 

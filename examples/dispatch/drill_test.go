@@ -45,7 +45,9 @@ func runCopy(o options) {
 	}
 	switch os.Getenv("LOCKCELL_WORKER_INDEX") {
 	case "0":
-		runUntilSignal(o, func() { panicOnError(errors.Join(os.WriteFile(planningPath, nil, 0o600), waitForFile(bookedPath))) })
+		runUntilSignal(o, func() {
+			panicOnError(errors.Join(os.WriteFile(planningPath, nil, 0o600), waitForFile(bookedPath)))
+		})
 	case "1":
 		panicOnError(waitForFile(planningPath))
 	case "2":
@@ -73,7 +75,8 @@ func runDrill(t *testing.T, scriptPath, program string, flags ...string) (string
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	directory := t.TempDir()
-	drill := exec.CommandContext(t.Context(), celltest.GetBinary(t), "drill", "run", scriptPath, "--output-dir", directory,
+	drill := exec.CommandContext(t.Context(), celltest.GetBinary(t), "drill", "run", scriptPath,
+		"--output-dir", directory,
 		"--", executable, "--lease=3s", "--database", filepath.Join(directory, "dispatch.db"))
 	drill.Args, drill.Env = append(drill.Args, flags...), append(os.Environ(), programVariable+"="+program)
 	output, drillErr := drill.CombinedOutput()
@@ -96,7 +99,8 @@ func TestDrillPassesOnlyWithFencing(t *testing.T) {
 	t.Parallel()
 	for name, isFenced := range map[string]bool{"fenced": true, "unfenced": false} {
 		t.Run(name, func(t *testing.T) {
-			output, err := runDrill(t, "testdata/paused-owner.drill", "runCopy", "--regions=1", "--no-fencing="+strconv.FormatBool(!isFenced))
+			output, err := runDrill(t, "testdata/paused-owner.drill", "runCopy", "--regions=1",
+				"--no-fencing="+strconv.FormatBool(!isFenced))
 			require.Equal(t, isFenced, err == nil, output)
 			if isFenced {
 				require.Contains(t, output, fmt.Sprintf("truck=0 time_slot=0 error=%q", errFormerOwner))

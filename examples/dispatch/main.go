@@ -35,12 +35,14 @@ type options struct {
 }
 
 func parseOptions() (o options) {
-	flag.StringVar(&o.endpoints, "endpoints", cmp.Or(os.Getenv("LOCKCELL_ENDPOINTS"), developmentEndpoints), "client addresses of the cell")
+	flag.StringVar(&o.endpoints, "endpoints", cmp.Or(os.Getenv("LOCKCELL_ENDPOINTS"), developmentEndpoints),
+		"client addresses of the cell")
 	flag.StringVar(&o.databasePath, "database", "dispatch.db", "SQLite file that all workers share")
 	flag.StringVar(&o.name, "name", "worker"+os.Getenv("LOCKCELL_WORKER_INDEX"), "name of this worker")
 	flag.IntVar(&o.regionCount, "regions", 4, "number of regions, the same in every worker")
 	flag.DurationVar(&o.lease, "lease", 12*time.Second, "session lease")
-	flag.BoolVar(&o.ignoresSequencers, "no-fencing", false, "accept the bookings of former owners, which double-books trucks")
+	flag.BoolVar(&o.ignoresSequencers, "no-fencing", false,
+		"accept the bookings of former owners, which double-books trucks")
 	flag.Parse()
 	return o
 }
@@ -75,9 +77,13 @@ func runWorker(ctx context.Context, o options, planRoute func()) error {
 	defer cell.Abort()
 
 	d := dispatcher{name: o.name, bookings: bookings, planRoute: planRoute}
-	config := shards.Config{Path: "/dispatch", ShardCount: o.regionCount, SessionOptions: []client.SessionOption{client.WithLease(o.lease)}}
+	config := shards.Config{
+		Path: "/dispatch", ShardCount: o.regionCount, SessionOptions: []client.SessionOption{client.WithLease(o.lease)},
+	}
 	// A few workers start together, so they need not wait as long for their shards as a large fleet.
-	config.GroupOptions = []client.GroupOption{client.WithStartDelay(o.lease / 6), client.WithRebalanceDelay(o.lease / 6)}
+	config.GroupOptions = []client.GroupOption{
+		client.WithStartDelay(o.lease / 6), client.WithRebalanceDelay(o.lease / 6),
+	}
 	worker, err := shards.Join(ctx, cell, config, d.serveRegion)
 	if err != nil {
 		return err
@@ -95,7 +101,9 @@ func runWorker(ctx context.Context, o options, planRoute func()) error {
 func connectToCell(ctx context.Context, o options) (cell *client.Client, err error) {
 	config := client.Config{Endpoints: strings.Split(o.endpoints, ","), Name: o.name, FailFast: true}
 	if caFile := os.Getenv("LOCKCELL_TLS_CA"); caFile != "" {
-		if config.Credentials, err = client.LoadCredentials(caFile, os.Getenv("LOCKCELL_TLS_CERT"), os.Getenv("LOCKCELL_TLS_KEY")); err != nil {
+		certificateFile, keyFile := os.Getenv("LOCKCELL_TLS_CERT"), os.Getenv("LOCKCELL_TLS_KEY")
+		config.Credentials, err = client.LoadCredentials(caFile, certificateFile, keyFile)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -72,7 +72,8 @@ func (s store) verifyBookings() error {
 	var slotCount, doubleCount int
 	err := s.QueryRow(`
 		SELECT count(*), count(*) FILTER (WHERE booking_count > 1)
-		FROM (SELECT count(*) AS booking_count FROM bookings GROUP BY region, truck, time_slot)`).Scan(&slotCount, &doubleCount)
+		FROM (SELECT count(*) AS booking_count FROM bookings GROUP BY region, truck, time_slot)`,
+	).Scan(&slotCount, &doubleCount)
 	switch {
 	case err != nil:
 		return err

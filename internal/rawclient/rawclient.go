@@ -14,11 +14,12 @@ import (
 // A mutation that needs a request ID and has none is given one. Package client sets this variable.
 var Execute func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error)
 
-// GetCellContext returns a context that ends when the current cell of sender, which is a *client.Client, is replaced or sender
-// is closed. Package client sets this variable.
+// GetCellContext returns a context that ends when the current cell of sender, which is a *client.Client, is replaced or
+// sender is closed. Package client sets this variable.
 var GetCellContext func(sender any) context.Context
 
-// CheckNotClosing returns client.ErrClosed once Close of sender, which is a *client.Client, has begun. Package client sets this variable.
+// CheckNotClosing returns client.ErrClosed once Close of sender, which is a *client.Client, has begun. Package client
+// sets this variable.
 var CheckNotClosing func(sender any) error
 
 // ConvertFailure returns the *client.Error for failure. Package client sets this variable.

@@ -26,7 +26,8 @@ var (
 func TestRelativeLinksResolve(t *testing.T) {
 	linkCount := 0
 	for _, page := range listMarkdownFiles(t) {
-		for _, match := range linkPattern.FindAllStringSubmatch(codeSpanPattern.ReplaceAllString(readProse(t, page), ""), -1) {
+		prose := codeSpanPattern.ReplaceAllString(readProse(t, page), "")
+		for _, match := range linkPattern.FindAllStringSubmatch(prose, -1) {
 			link, err := url.Parse(match[1])
 			require.NoError(t, err, page)
 			if !link.IsAbs() {
@@ -53,12 +54,13 @@ func checkLink(t *testing.T, page string, link *url.URL) {
 
 func listMarkdownFiles(t *testing.T) []string {
 	t.Helper()
+	skippedDirectories := []string{".git", ".venv", "bin", "dist", "drill-output", "node_modules"}
 	var paths []string
 	require.NoError(t, filepath.WalkDir(repositoryRoot, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", ".venv", "bin", "dist", "drill-output", "node_modules"}, entry.Name()):
+		case entry.IsDir() && slices.Contains(skippedDirectories, entry.Name()):
 			return fs.SkipDir
 		case filepath.Ext(path) == ".md":
 			paths = append(paths, path)
@@ -79,7 +81,8 @@ func readProse(t *testing.T, path string) string {
 func listAnchors(markdown string) []string {
 	var anchors []string
 	for _, match := range headingPattern.FindAllStringSubmatch(markdown, -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+		words := punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), "")
+		anchors = append(anchors, strings.ReplaceAll(words, " ", "-"))
 	}
 	return anchors
 }

@@ -51,7 +51,8 @@ func TestReadmeTranscript(t *testing.T) {
 }
 
 func TestReadmeSampleOwnsShards(t *testing.T) {
-	doctest.RunGoSamples(t, repositoryRoot+"/README.md", fmt.Sprintf(programFormat, ""), t.TempDir(), celltest.Start(t, celltest.Options{}))
+	doctest.RunGoSamples(t, repositoryRoot+"/README.md", fmt.Sprintf(programFormat, ""), t.TempDir(),
+		celltest.Start(t, celltest.Options{}))
 }
 
 func TestGoClientSamplesPrintDocumentedOutput(t *testing.T) {
@@ -60,7 +61,9 @@ func TestGoClientSamplesPrintDocumentedOutput(t *testing.T) {
 		"github.com/rookline/lockcell/client/election"`
 	cell, directory := celltest.Start(t, celltest.Options{TLS: true}), t.TempDir()
 	files := cell.Authority.Issue("worker", pki.RoleOperator)
-	for name, target := range map[string]string{"ca.crt": files.CA, "worker.crt": files.Certificate, "worker.key": files.Key} {
+	for name, target := range map[string]string{
+		"ca.crt": files.CA, "worker.crt": files.Certificate, "worker.key": files.Key,
+	} {
 		require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
 	}
 	doctest.RunGoSamples(t, repositoryRoot+"/docs/go-client.md", fmt.Sprintf(programFormat, imports), directory, cell)

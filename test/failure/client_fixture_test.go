@@ -26,7 +26,8 @@ func startSessionClient(t *testing.T, endpoints []string, options ...client.Sess
 	t.Helper()
 	c := &sessionClient{t: t, network: clienttest.NewNetwork(nil), recorder: &clienttest.Recorder{}}
 	var err error
-	c.Client, err = client.New(celltest.NewContext(t), client.Config{Endpoints: endpoints, Dialer: c.network.Dial, Observer: c.recorder})
+	c.Client, err = client.New(celltest.NewContext(t),
+		client.Config{Endpoints: endpoints, Dialer: c.network.Dial, Observer: c.recorder})
 	require.NoError(t, err)
 	t.Cleanup(c.Abort)
 	c.session, err = c.NewSession(celltest.NewContext(t), options...)

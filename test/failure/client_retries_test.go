@@ -21,7 +21,8 @@ import (
 func TestCancelledAcquireLeavesNeitherHolderNorWaiter(t *testing.T) {
 	t.Parallel()
 	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
-	a, b, c := startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints())
+	a, b, c := startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints()),
+		startSessionClient(t, cell.Endpoints())
 	const roundCount, roundsPerFailover = 200, 41
 	for round := range roundCount {
 		ctx, lock := celltest.NewContext(t), a.acquireLock(contendedLockPath)
@@ -64,7 +65,8 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	c := startSessionClient(t, []string{cell.WaitForBackups()[0].ClientAddress})
 	withheld := c.network.Withhold(func(message clienttest.Message) bool {
-		return message.Request.GetAcquire() != nil || (message.Request.GetCancelAcquire() != nil && message.Response != nil)
+		return message.Request.GetAcquire() != nil ||
+			(message.Request.GetCancelAcquire() != nil && message.Response != nil)
 	})
 	acquireContext, cancel := context.WithCancel(ctx)
 	var acquire errgroup.Group
@@ -89,7 +91,9 @@ func TestRetriesReturnTheOriginalResultsAfterSnapshotAndRestart(t *testing.T) {
 	t.Parallel()
 	cell, ctx := celltest.Start(t, celltest.Options{InjectsFaults: true}), celltest.NewContext(t)
 	writer, other := startSessionClient(t, cell.Endpoints()), startSessionClient(t, cell.Endpoints())
-	replies := writer.network.Withhold(func(message clienttest.Message) bool { return message.Response.GetTransaction() != nil })
+	replies := writer.network.Withhold(func(message clienttest.Message) bool {
+		return message.Response.GetTransaction() != nil
+	})
 	transactions := map[string]*client.Transaction{}
 	for _, directory := range []string{"/session-id", "/caller-id"} {
 		created, updated, deleted := directory+"/created", directory+"/updated", directory+"/deleted"
@@ -126,7 +130,9 @@ func TestRetriesReturnTheOriginalResultsAfterSnapshotAndRestart(t *testing.T) {
 	rebuiltEndpoint := rebuildBackupAndRestartCell(t, cell)
 	writer.network.Refuse(cell.Endpoints()...)
 	writer.network.SetFilter(nil)
-	writer.network.Refuse(slices.DeleteFunc(cell.Endpoints(), func(endpoint string) bool { return endpoint == rebuiltEndpoint })...)
+	writer.network.Refuse(slices.DeleteFunc(cell.Endpoints(), func(endpoint string) bool {
+		return endpoint == rebuiltEndpoint
+	})...)
 
 	require.NoError(t, writes.Wait())
 	for path, expected := range originalRevisions {

@@ -35,7 +35,8 @@ func TestBinaryFromGitURLPassesDrill(t *testing.T) {
 func TestBinaryFromReleaseArchivePassesDrill(t *testing.T) {
 	t.Setenv("GOBIN", t.TempDir())
 	directory := buildRelease(t)
-	runShell(t, directory, `sha256sum --check ./*.sha256; tar -xzf ./*.tar.gz --strip-components 1; install bin/lockcell "$GOBIN"`)
+	runShell(t, directory,
+		`sha256sum --check ./*.sha256; tar -xzf ./*.tar.gz --strip-components 1; install bin/lockcell "$GOBIN"`)
 	require.FileExists(t, filepath.Join(directory, "LICENSE"))
 	require.FileExists(t, filepath.Join(directory, "licenses/go.etcd.io/raft/v3/LICENSE"))
 	require.Empty(t, runShell(t, directory, "find licenses -empty"), "every dependency must have a license")
@@ -66,7 +67,8 @@ func cloneRepository(t *testing.T) string {
 
 func findReadmeCommand(t *testing.T, clone, prefix string) string {
 	t.Helper()
-	command := regexp.MustCompile("(?m)^" + prefix + " .*").FindString(doctest.ReadCodeBlocks(t, filepath.Join(clone, "README.md"), "sh"))
+	commands := doctest.ReadCodeBlocks(t, filepath.Join(clone, "README.md"), "sh")
+	command := regexp.MustCompile("(?m)^" + prefix + " .*").FindString(commands)
 	require.NotEmpty(t, command, "README.md has no command that starts with %q", prefix)
 	return command
 }
@@ -75,7 +77,8 @@ func requirePassingDrill(t *testing.T, directory, command string) {
 	t.Helper()
 	defer func() {
 		if t.Failed() {
-			t.Log("the drill's output is kept in", runShell(t, directory, `kept=$(mktemp -d); mv drill-output "$kept"; echo "$kept"`))
+			t.Log("the drill's output is kept in",
+				runShell(t, directory, `kept=$(mktemp -d); mv drill-output "$kept"; echo "$kept"`))
 		}
 	}()
 	runShell(t, directory, command)

@@ -44,7 +44,8 @@ func (f *fleet) appendRecords(ctx context.Context, shard shards.Shard) {
 		return
 	}
 	defer journal.Close()
-	for number := bytes.Count(previousRecords, []byte("\n")) + 1; clock.Sleep(ctx, 20*time.Millisecond) == nil; number++ {
+	firstNumber := bytes.Count(previousRecords, []byte("\n")) + 1
+	for number := firstNumber; clock.Sleep(ctx, 20*time.Millisecond) == nil; number++ {
 		fmt.Fprintln(journal, number, uint64(shard.Sequencer))
 	}
 }
@@ -57,7 +58,8 @@ func (f *fleet) startProcess(program string, arguments ...string) *exec.Cmd {
 	}
 	process := exec.CommandContext(f.t.Context(), program, append(arguments, f.stateDirectory)...)
 	process.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src",
-		"LOCKCELL_ENDPOINTS="+strings.Join(f.cell.Endpoints(), ","), "LOCKCELL_HTTP_ENDPOINTS="+strings.Join(httpAddresses, ","))
+		"LOCKCELL_ENDPOINTS="+strings.Join(f.cell.Endpoints(), ","),
+		"LOCKCELL_HTTP_ENDPOINTS="+strings.Join(httpAddresses, ","))
 	process.Stderr = f.t.Output()
 	require.NoError(f.t, process.Start())
 	f.t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it, unless it has exited.
@@ -71,7 +73,8 @@ func (f *fleet) waitForOwners(expectedCounts map[string]int) {
 		actualCounts := map[string]int{}
 		for owner, err := range f.operator.ListShards(celltest.NewContext(f.t), groupPath) {
 			require.NoError(f.t, err)
-			if journal, _ := os.ReadFile(f.getJournalPath(owner.Index)); !bytes.HasSuffix(journal, fmt.Appendln(nil, uint64(owner.Sequencer))) {
+			journal, _ := os.ReadFile(f.getJournalPath(owner.Index))
+			if !bytes.HasSuffix(journal, fmt.Appendln(nil, uint64(owner.Sequencer))) {
 				return fmt.Errorf("worker %s has written no record of shard %d", owner.WorkerName, owner.Index)
 			}
 			actualCounts[owner.WorkerName]++
@@ -104,12 +107,15 @@ func TestGoPythonAndNodeWorkersShareAGroupThroughFailovers(t *testing.T) {
 	node, python := celltest.FindProgram(t, "node"), celltest.FindProgram(t, "python3")
 	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	f := &fleet{t, cell, celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()}), t.TempDir()}
-	require.NoError(t, f.operator.CreateGroup(celltest.NewContext(t), groupPath, 12, client.WithStartDelay(0), client.WithRebalanceDelay(0)))
-	goWorker, err := shards.Join(celltest.NewContext(t), f.operator, shards.Config{Path: groupPath, Name: "go"}, f.appendRecords)
+	require.NoError(t, f.operator.CreateGroup(celltest.NewContext(t), groupPath, 12, client.WithStartDelay(0),
+		client.WithRebalanceDelay(0)))
+	goWorker, err := shards.Join(celltest.NewContext(t), f.operator, shards.Config{Path: groupPath, Name: "go"},
+		f.appendRecords)
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, goWorker.Drain(celltest.NewContext(t))) }()
 	pythonWorker := f.startProcess(python, "-B", "../../clients/python/tests/journal_worker.py", groupPath)
-	nodeWorker := f.startProcess(celltest.GetBinary(t), "shards", "run", groupPath, "--name=node", "--weight=2", "--", node, "../../examples/node-worker/worker.js")
+	nodeWorker := f.startProcess(celltest.GetBinary(t), "shards", "run", groupPath, "--name=node", "--weight=2", "--",
+		node, "../../examples/node-worker/worker.js")
 	cell.RestartPrimary()
 	f.waitForOwners(map[string]int{"go": 3, "python": 3, "node": 6})
 

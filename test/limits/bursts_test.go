@@ -25,11 +25,13 @@ func BenchmarkBursts(b *testing.B) {
 		prepare burst
 	}{{"go", prepareGoBurst}, {"http", prepareHTTPBurst}, {"python", preparePythonBurst}, {"cli", prepareCLIBurst}} {
 		for _, size := range []struct{ fileCount, contentBytes int }{{20000, 100}, {1000, 256 << 10}} {
-			b.Run(fmt.Sprintf("%s/%d-files-of-%d-bytes", route.name, size.fileCount, size.contentBytes), func(b *testing.B) {
-				measureOperation(b, func(f *fixture) func() {
-					return route.prepare(f, f.scaleCount(size.fileCount), celltest.GenerateContent(size.contentBytes))
+			b.Run(fmt.Sprintf("%s/%d-files-of-%d-bytes", route.name, size.fileCount, size.contentBytes),
+				func(b *testing.B) {
+					measureOperation(b, func(f *fixture) func() {
+						return route.prepare(f, f.scaleCount(size.fileCount),
+							celltest.GenerateContent(size.contentBytes))
+					})
 				})
-			})
 		}
 	}
 }
@@ -66,7 +68,9 @@ func prepareHTTPBurst(f *fixture, fileCount int, content []byte) func() {
 		return io.ReadAll(response.Body)
 	}
 	return func() {
-		f.runCalls(fileCount, connectionCount, func(index int) error { return getError(sendRequest(http.MethodPut, index, content)) })
+		f.runCalls(fileCount, connectionCount, func(index int) error {
+			return getError(sendRequest(http.MethodPut, index, content))
+		})
 		f.runCalls(fileCount, connectionCount, func(index int) error {
 			actual, err := sendRequest(http.MethodGet, index, nil)
 			return checkContent(content, actual, err)
@@ -75,7 +79,8 @@ func prepareHTTPBurst(f *fixture, fileCount int, content []byte) func() {
 }
 
 func preparePythonBurst(f *fixture, fileCount int, content []byte) func() {
-	command := exec.CommandContext(f.tb.Context(), celltest.FindProgram(f.tb, "python3"), "-B", "../../clients/python/tests/burst.py", f.directory, strconv.Itoa(fileCount))
+	command := exec.CommandContext(f.tb.Context(), celltest.FindProgram(f.tb, "python3"), "-B",
+		"../../clients/python/tests/burst.py", f.directory, strconv.Itoa(fileCount))
 	for _, replica := range f.cell.Replicas {
 		command.Args = append(command.Args, replica.HTTPAddress)
 	}

@@ -1,4 +1,5 @@
-// Package limits measures how much an operation at its documented limits, or a burst through one interface, disturbs other clients.
+// Package limits measures how much an operation at its documented limits, or a burst through one interface, disturbs
+// other clients.
 //
 //	go test ./test/limits -run NONE -bench . -benchtime 1x -timeout 30m
 //

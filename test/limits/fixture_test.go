@@ -33,7 +33,9 @@ type fixture struct {
 
 func newFixture(tb testing.TB, cell *celltest.Cell, divisor int) *fixture {
 	tb.Helper()
-	f := &fixture{tb: tb, cell: cell, directory: "/" + client.NewRequestID()[:8], divisor: divisor, metrics: map[string]float64{}}
+	f := &fixture{
+		tb: tb, cell: cell, directory: "/" + client.NewRequestID()[:8], divisor: divisor, metrics: map[string]float64{},
+	}
 	f.Client = f.newClient()
 	return f
 }
@@ -77,7 +79,9 @@ func (f *fixture) createSessions(sessionCount int, options ...client.SessionOpti
 }
 
 // fillSessions gives each session recordCount ephemeral files and locks.
-func (f *fixture) fillSessions(sessions []*client.Session, recordCount int, formatPath func(int) string, options ...client.AcquireOption) {
+func (f *fixture) fillSessions(
+	sessions []*client.Session, recordCount int, formatPath func(int) string, options ...client.AcquireOption,
+) {
 	f.runCalls(len(sessions)*f.scaleCount(recordCount), maxConcurrentCalls, func(index int) error {
 		session, path := sessions[index%len(sessions)], formatPath(index)
 		if _, err := f.Put(f.tb.Context(), path, nil, client.Ephemeral(session)); err != nil {
@@ -91,11 +95,14 @@ func (f *fixture) fillSessions(sessions []*client.Session, recordCount int, form
 func (f *fixture) queueWaiters(waiterCount int, path string, mode wire.LockMode, value []byte) []uint64 {
 	ids := make([]uint64, f.scaleCount(waiterCount))
 	f.runCalls(len(ids), maxConcurrentCalls, func(index int) error {
-		created, err := rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_CreateSession{CreateSession: &wire.CreateSession{
-			Nonce: []byte(client.NewRequestID()[:wire.SessionNonceBytes]), Name: strings.Repeat("n", wire.MaxNameBytes),
-			LeaseMs: uint32(wire.MaxSessionLease.Milliseconds()),
-		}}})
-		if ids[index] = created.GetSession().GetId(); err != nil {
+		created, err := rawclient.Execute(f.tb.Context(), f.Client,
+			&wire.Request{Operation: &wire.Request_CreateSession{CreateSession: &wire.CreateSession{
+				Nonce:   []byte(client.NewRequestID()[:wire.SessionNonceBytes]),
+				Name:    strings.Repeat("n", wire.MaxNameBytes),
+				LeaseMs: uint32(wire.MaxSessionLease.Milliseconds()),
+			}}})
+		ids[index] = created.GetSession().GetId()
+		if err != nil {
 			return err
 		}
 		return getError(rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_Acquire{
@@ -116,7 +123,8 @@ func (f *fixture) waitForUsage(reader *client.Client, isReached func(client.Usag
 func (f *fixture) waitUntil(check func() (isReached bool, err error)) {
 	for ; ; time.Sleep(usagePollInterval) {
 		isReached, err := check()
-		if require.NoError(f.tb, err); isReached {
+		require.NoError(f.tb, err)
+		if isReached {
 			return
 		}
 	}
@@ -128,7 +136,9 @@ func (f *fixture) expireSessions() {
 	before, err := reader.GetUsage(f.tb.Context())
 	require.NoError(f.tb, err)
 	f.Abort()
-	f.waitForUsage(reader, func(usage client.Usage) bool { return usage.LockClaimCount+steadyClaimCount < before.LockClaimCount })
+	f.waitForUsage(reader, func(usage client.Usage) bool {
+		return usage.LockClaimCount+steadyClaimCount < before.LockClaimCount
+	})
 	startTime := time.Now()
 	f.waitForUsage(reader, func(usage client.Usage) bool { return usage.LockClaimCount <= steadyClaimCount })
 	f.recordMaximum("removal-ms", float64(time.Since(startTime).Milliseconds()))

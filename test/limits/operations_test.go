@@ -21,9 +21,13 @@ var operations = []struct {
 	prepare      func(*fixture) func()
 	awaitsExpiry bool
 }{
-	{"idle", func(f *fixture) func() { return func() { time.Sleep(5 * time.Second / time.Duration(f.divisor)) } }, false},
+	{"idle", func(f *fixture) func() {
+		return func() { time.Sleep(5 * time.Second / time.Duration(f.divisor)) }
+	}, false},
 	{"close-24-full-sessions", func(f *fixture) func() { return f.prepareClose(24, f.formatShortPath) }, false},
-	{"close-full-session-with-long-paths", func(f *fixture) func() { return f.prepareClose(1, f.formatLongPath) }, false},
+	{"close-full-session-with-long-paths", func(f *fixture) func() {
+		return f.prepareClose(1, f.formatLongPath)
+	}, false},
 	{"expire-24-full-sessions-with-lock-delays", (*fixture).prepareLargeExpiry, true},
 	{"expire-40000-sessions", (*fixture).prepareMassExpiry, true},
 	{"grant-100000-shared-waiters", (*fixture).prepareGrants, false},
@@ -43,7 +47,9 @@ func (f *fixture) prepareClose(sessionCount int, formatPath func(int) string) fu
 	sessions := f.createSessions(sessionCount)
 	f.fillSessions(sessions, maxRecordsPerSession, formatPath)
 	return func() {
-		f.runCalls(len(sessions), maxConcurrentCalls, func(index int) error { return sessions[index].Close(f.tb.Context()) })
+		f.runCalls(len(sessions), maxConcurrentCalls, func(index int) error {
+			return sessions[index].Close(f.tb.Context())
+		})
 		locks, err := f.ListLocks(f.tb.Context(), f.directory, client.PageOptions{})
 		require.NoError(f.tb, err)
 		require.Empty(f.tb, locks.Entries)
@@ -80,7 +86,8 @@ func (f *fixture) prepareLockReads() func() {
 	}
 	return f.prepareRepetitions(func() error {
 		return errors.Join(getError(f.GetLock(ctx, path)), getError(f.ListLocks(ctx, path, client.PageOptions{})),
-			getError(f.GetLockHistory(ctx, path, client.PageOptions{})), getError(f.ListSessions(ctx, client.PageOptions{})))
+			getError(f.GetLockHistory(ctx, path, client.PageOptions{})),
+			getError(f.ListSessions(ctx, client.PageOptions{})))
 	})
 }
 
@@ -88,23 +95,29 @@ func (f *fixture) prepareListings() func() {
 	ctx, sessions := f.tb.Context(), f.createSessions(1)
 	f.fillSessions(sessions, maxRecordsPerSession, f.formatLongPath)
 	return f.prepareRepetitions(func() error {
-		return errors.Join(getError(f.List(ctx, f.directory, client.ListOptions{})), getError(f.List(ctx, f.directory, client.ListOptions{Recursive: true})),
-			getError(f.ListLocks(ctx, f.directory, client.PageOptions{})), getError(f.GetSession(ctx, sessions[0].ID())))
+		return errors.Join(getError(f.List(ctx, f.directory, client.ListOptions{})),
+			getError(f.List(ctx, f.directory, client.ListOptions{Recursive: true})),
+			getError(f.ListLocks(ctx, f.directory, client.PageOptions{})),
+			getError(f.GetSession(ctx, sessions[0].ID())))
 	})
 }
 
 func (f *fixture) prepareTransaction() func() {
 	var transaction client.Transaction
 	for index := range wire.MaxTransactionOperations {
-		transaction.RequireAbsent(f.formatLongPath(2*index)).Put(f.formatLongPath(2*index+1), make([]byte, wire.MaxTransactionBytes/wire.MaxTransactionOperations))
+		transaction.RequireAbsent(f.formatLongPath(2*index)).Put(f.formatLongPath(2*index+1),
+			make([]byte, wire.MaxTransactionBytes/wire.MaxTransactionOperations))
 	}
 	return f.prepareRepetitions(func() error { return getError(f.Commit(f.tb.Context(), &transaction)) })
 }
 
 func (f *fixture) prepareRenewal() func() {
-	renewal := &wire.RenewSessions{SessionIds: f.queueWaiters(wire.MaxRenewedSessions, f.formatShortPath(0), wire.LockMode_SHARED, nil)}
+	renewal := &wire.RenewSessions{
+		SessionIds: f.queueWaiters(wire.MaxRenewedSessions, f.formatShortPath(0), wire.LockMode_SHARED, nil),
+	}
 	return f.prepareRepetitions(func() error {
-		return getError(rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}}))
+		return getError(rawclient.Execute(f.tb.Context(), f.Client,
+			&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}}))
 	})
 }
 
@@ -113,7 +126,8 @@ func (f *fixture) prepareAccessRules() func() {
 	return func() {
 		f.runCalls(f.scaleCount(3000), maxConcurrentCalls, func(index int) error {
 			principal := fmt.Sprintf("%0*d", wire.MaxNameBytes, index)
-			return f.SetACL(f.tb.Context(), client.ACLRule{Path: f.formatLongPath(index), Principal: principal, Permissions: client.PermissionRead})
+			return f.SetACL(f.tb.Context(),
+				client.ACLRule{Path: f.formatLongPath(index), Principal: principal, Permissions: client.PermissionRead})
 		})
 		listRules()
 	}
@@ -137,7 +151,8 @@ func (f *fixture) prepareWatches() func() {
 			defer watchers[index].Close()
 			for eventCount := 0; eventCount < f.scaleCount(maxRecordsPerSession); {
 				events, err := watchers[index].Next(f.tb.Context())
-				if eventCount += len(events); err != nil {
+				eventCount += len(events)
+				if err != nil {
 					return err
 				}
 			}

@@ -16,7 +16,8 @@ import (
 
 // BenchmarkOneClientReadingALargeFile reports the time of a read, and the latency of the same client's small writes.
 func BenchmarkOneClientReadingALargeFile(b *testing.B) {
-	c := celltest.NewClient(b, client.Config{Endpoints: celltest.Start(b, celltest.Options{InjectsFaults: true}).Endpoints()})
+	c := celltest.NewClient(b,
+		client.Config{Endpoints: celltest.Start(b, celltest.Options{InjectsFaults: true}).Endpoints()})
 	_, err := c.Put(b.Context(), "/large", make([]byte, wire.MaxFileSizeBytes))
 	require.NoError(b, err)
 	for _, goroutineCount := range []int{16, 32, 100} {

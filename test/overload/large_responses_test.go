@@ -70,7 +70,8 @@ func createHolders(ctx context.Context, holders *client.Client) error {
 		group.Go(func() error {
 			session, err := holders.NewSession(ctx, client.WithLease(wire.MaxSessionLease))
 			if err == nil {
-				_, err = session.Acquire(ctx, lockPath, client.Shared(), client.WithValue(bytes.Repeat([]byte("v"), wire.MaxLockValueBytes)))
+				_, err = session.Acquire(ctx, lockPath, client.Shared(),
+					client.WithValue(bytes.Repeat([]byte("v"), wire.MaxLockValueBytes)))
 			}
 			return err
 		})

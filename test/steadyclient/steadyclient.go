@@ -91,10 +91,12 @@ func runClient(ctx context.Context, endpoint string) error {
 }
 
 func (s *steadyClient) openSessions(ctx context.Context, endpoint string) (err error) {
-	if s.client, err = client.New(ctx, client.Config{PinnedEndpoint: endpoint}); err != nil {
+	s.client, err = client.New(ctx, client.Config{PinnedEndpoint: endpoint})
+	if err != nil {
 		return err
 	}
-	if s.standby, err = s.client.NewSession(ctx); err != nil {
+	s.standby, err = s.client.NewSession(ctx)
+	if err != nil {
 		return err
 	}
 	holder, err := s.client.NewSession(ctx)

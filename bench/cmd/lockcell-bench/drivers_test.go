@@ -47,7 +47,8 @@ func checkDriver(t *testing.T, subject system.System, route string) {
 	var replicas []workload.Replica
 	var processes []*localcell.Process
 	for index, member := range members {
-		replicas = append(replicas, workload.Replica{Name: member.Name, ClientAddress: member.FormatAddress(member.ClientPort)})
+		replicas = append(replicas,
+			workload.Replica{Name: member.Name, ClientAddress: member.FormatAddress(member.ClientPort)})
 		processes = append(processes, startMember(t, subject, members, index))
 	}
 	waitForLeader(t, subject, members)
@@ -78,7 +79,8 @@ func startMember(t *testing.T, subject system.System, members []system.Member, i
 	t.Helper()
 	directory := t.TempDir()
 	config, err := subject.BuildProcess(system.Launch{
-		Members: members, Index: index, Listen: members[index], DataDirectory: filepath.Join(directory, "data"), ConfigDirectory: directory,
+		Members: members, Index: index, Listen: members[index], DataDirectory: filepath.Join(directory, "data"),
+		ConfigDirectory: directory,
 	})
 	require.NoError(t, err)
 	config.LogPath = filepath.Join(directory, "log")

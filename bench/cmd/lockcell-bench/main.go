@@ -71,7 +71,8 @@ func (s lockcellSystem) BuildProcess(launch system.Launch) (localcell.ProcessCon
 
 func newEchoServerCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: echo.ServerCommand + " HOST:PORT...", Short: "Answer the requests of probe round-trip", Args: cobra.MinimumNArgs(1),
+		Use: echo.ServerCommand + " HOST:PORT...", Short: "Answer the requests of probe round-trip",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, addresses []string) error {
 			servers, ctx := errgroup.WithContext(command.Context())
 			for _, address := range addresses {

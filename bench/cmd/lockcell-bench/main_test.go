@@ -37,7 +37,9 @@ func TestCompareAndPeakTabulateEveryRun(t *testing.T) {
 	directory := t.TempDir()
 	common := " --repetitions 1 --seed 5 --warmup 500ms --output-dir " + directory
 	runProgram(t, "compare --system lockcell --system echo --workers 20 --faults none --fault-count 1"+common)
-	runProgram(t, "peak --system lockcell --tasks read --first-rate 100 --max-rate 200 --duration 1s --p99-limit 1m --set workers=4 --set keys=10 --set drain=60000"+common)
+	runProgram(t,
+		"peak --system lockcell --tasks read --first-rate 100 --max-rate 200 --duration 1s --p99-limit 1m "+
+			"--set workers=4 --set keys=10 --set drain=60000"+common)
 	table := runProgram(t, "table "+directory)
 	for _, pattern := range []string{
 		`none workers=20 load=1 +lockcell +5 +[1-9].* passed\n`,
@@ -58,7 +60,8 @@ func TestCompareRejectsBadInputBeforeAnyRun(t *testing.T) {
 		"--system zookeeper,serve.gogc=1":       "unknown option serve.gogc",
 	} {
 		directory := t.TempDir()
-		command := exec.Command(os.Args[0], strings.Fields("compare --workers 10 --system echo --output-dir "+directory+" "+arguments)...)
+		command := exec.Command(os.Args[0],
+			strings.Fields("compare --workers 10 --system echo --output-dir "+directory+" "+arguments)...)
 		output, err := command.CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), expected)

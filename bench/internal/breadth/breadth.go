@@ -39,12 +39,14 @@ func NewCommand(lockcellBinary string) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return s.run(command.Context(), command.OutOrStdout()) },
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&s.endpoints, "endpoints", nil, "client addresses of a cell, which keeps the files written (default: a temporary local cell)")
+	flags.StringSliceVar(&s.endpoints, "endpoints", nil,
+		"client addresses of a cell, which keeps the files written (default: a temporary local cell)")
 	flags.StringVar(&s.httpAddress, "http", "", "HTTP `address` of a backup of that cell")
 	flags.StringVar(&s.tls.CA, "tls-ca", "", "CA `file` of that cell")
 	flags.StringVar(&s.tls.Certificate, "tls-cert", "", "operator certificate `file`")
 	flags.StringVar(&s.tls.Key, "tls-key", "", "operator key `file`")
-	flags.IntVar(&s.coldFileCount, "cold-files", 200_000, "small files among which cold keys are drawn; there are a hundredth as many large ones")
+	flags.IntVar(&s.coldFileCount, "cold-files", 200_000,
+		"small files among which cold keys are drawn; there are a hundredth as many large ones")
 	flags.IntVar(&s.concurrency, "concurrency", 1, "operations in flight")
 	flags.DurationVar(&s.duration, "duration", 500*time.Millisecond, "duration of each measurement")
 	flags.StringVar(&s.filter, "filter", "", "run only the operations whose name contains this `text`")
@@ -121,15 +123,17 @@ func (f *fixture) measureRow(ctx context.Context, output io.Writer, op *operatio
 			fmt.Fprintf(output, "%10s%8s%9s", "-", "-", "-")
 			continue
 		}
-		summary, err := timing.Measure(ctx, f.concurrency, f.duration, func(ctx context.Context) (time.Duration, error) {
-			ctx, cancel := context.WithTimeout(ctx, time.Minute)
-			defer cancel()
-			return op.runOnce(f.newCall(ctx, op, v), timed)
-		})
+		summary, err := timing.Measure(ctx, f.concurrency, f.duration,
+			func(ctx context.Context) (time.Duration, error) {
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				return op.runOnce(f.newCall(ctx, op, v), timed)
+			})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "%10.2f%8.2f%9.0f", history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99), summary.RatePerSecond)
+		fmt.Fprintf(output, "%10.2f%8.2f%9.0f", history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99),
+			summary.RatePerSecond)
 	}
 	return nil
 }

@@ -82,7 +82,8 @@ var writeOperations = []operation{
 			return getError(c.cell.Put(c.ctx, c.path, c.content, client.Ephemeral(c.sharedSession)))
 		},
 		http: func(c *call) error {
-			return c.sendHTTP(http.MethodPut, fmt.Sprintf("files%s?ephemeral_session_id=%d", c.path, c.sharedSession.ID()), c.content)
+			return c.sendHTTP(http.MethodPut,
+				fmt.Sprintf("files%s?ephemeral_session_id=%d", c.path, c.sharedSession.ID()), c.content)
 		},
 		after: deleteFile,
 	},
@@ -102,10 +103,12 @@ var writeOperations = []operation{
 			return getError(c.cell.Put(c.ctx, c.path, c.content, client.FencedBy(c.heldLock)))
 		},
 		http: func(c *call) error {
-			return c.sendHTTP(http.MethodPut, fmt.Sprintf("files%s?lock=%s&sequencer=%d", c.path, c.heldLock.Path(), c.heldLock.Sequencer()), c.content)
+			return c.sendHTTP(http.MethodPut, fmt.Sprintf("files%s?lock=%s&sequencer=%d", c.path, c.heldLock.Path(),
+				c.heldLock.Sequencer()), c.content)
 		},
 		cli: func(c *call) error {
-			return c.runCLI("put", c.path, "--lock", c.heldLock.Path(), fmt.Sprint("--sequencer=", c.heldLock.Sequencer()))
+			return c.runCLI("put", c.path, "--lock", c.heldLock.Path(),
+				fmt.Sprint("--sequencer=", c.heldLock.Sequencer()))
 		},
 	},
 	{
@@ -126,7 +129,8 @@ var writeOperations = []operation{
 		http: func(c *call) error {
 			operations, encoded := make([]string, transactionLength), base64.StdEncoding.EncodeToString(c.content)
 			for index := range operations {
-				operations[index] = fmt.Sprintf(`{"type":"put","path":"%s-%d","content_base64":%q}`, c.path, index, encoded)
+				operations[index] = fmt.Sprintf(`{"type":"put","path":"%s-%d","content_base64":%q}`, c.path, index,
+					encoded)
 			}
 			return c.postJSON("transactions", `{"operations":[%s]}`, strings.Join(operations, ","))
 		},

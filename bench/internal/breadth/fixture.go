@@ -53,11 +53,13 @@ func newFixture(ctx context.Context, s *settings) (f *fixture, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if config.Credentials, err = client.LoadCredentials(s.tls.CA, s.tls.Certificate, s.tls.Key); err != nil {
+		config.Credentials, err = client.LoadCredentials(s.tls.CA, s.tls.Certificate, s.tls.Key)
+		if err != nil {
 			return nil, err
 		}
 		f.baseURL, f.transport.TLSClientConfig = "https://"+s.httpAddress, credentials.ClientConfig()
-		f.environment = append(f.environment, "LOCKCELL_TLS_CA="+s.tls.CA, "LOCKCELL_TLS_CERT="+s.tls.Certificate, "LOCKCELL_TLS_KEY="+s.tls.Key)
+		f.environment = append(f.environment, "LOCKCELL_TLS_CA="+s.tls.CA, "LOCKCELL_TLS_CERT="+s.tls.Certificate,
+			"LOCKCELL_TLS_KEY="+s.tls.Key)
 	}
 	f.cell, err = client.New(ctx, config)
 	return f, err
@@ -82,10 +84,12 @@ func generateContent(path string, sizeBytes int) []byte {
 }
 
 func (f *fixture) populateCell(ctx context.Context) (err error) {
-	if f.sharedSession, err = f.cell.NewSession(ctx); err != nil {
+	f.sharedSession, err = f.cell.NewSession(ctx)
+	if err != nil {
 		return err
 	}
-	if f.heldLock, err = f.sharedSession.Acquire(ctx, f.prefix+"/held"); err != nil {
+	f.heldLock, err = f.sharedSession.Acquire(ctx, f.prefix+"/held")
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -169,15 +173,18 @@ func (c *call) sendHTTP(method, target string, body []byte, headers ...string) e
 func (c *call) getHTTP(target string) error { return c.sendHTTP(http.MethodGet, target, nil) }
 
 func (c *call) postJSON(target, format string, arguments ...any) error {
-	return c.sendHTTP(http.MethodPost, target, fmt.Appendf(nil, format, arguments...), "Content-Type", "application/json")
+	return c.sendHTTP(http.MethodPost, target, fmt.Appendf(nil, format, arguments...), "Content-Type",
+		"application/json")
 }
 
 // runCLI gives the command c.content as its standard input.
 func (c *call) runCLI(arguments ...string) (err error) {
 	var message bytes.Buffer
 	command := exec.CommandContext(c.ctx, c.lockcellBinary, arguments...)
-	command.Env, command.Stdin, command.Stderr = append(command.Environ(), c.environment...), bytes.NewReader(c.content), &message
-	if c.output, err = command.Output(); err != nil {
+	command.Env = append(command.Environ(), c.environment...)
+	command.Stdin, command.Stderr = bytes.NewReader(c.content), &message
+	c.output, err = command.Output()
+	if err != nil {
 		return fmt.Errorf("lockcell %s: %w: %s", strings.Join(arguments, " "), err, &message)
 	}
 	return nil

@@ -33,8 +33,10 @@ var lockOperations = []operation{
 		cli:      func(c *call) error { return c.runCLI("lock", c.path, "--", "true") },
 	},
 	{
-		name:     "check sequencer",
-		goClient: func(c *call) error { return c.cell.CheckSequencer(c.ctx, c.heldLock.Path(), c.heldLock.Sequencer()) },
+		name: "check sequencer",
+		goClient: func(c *call) error {
+			return c.cell.CheckSequencer(c.ctx, c.heldLock.Path(), c.heldLock.Sequencer())
+		},
 		http: func(c *call) error {
 			return c.getHTTP(fmt.Sprint("locks", c.heldLock.Path(), "?sequencer=", c.heldLock.Sequencer()))
 		},
@@ -139,7 +141,8 @@ func acquireLock(c *call) (err error) {
 func releaseLock(c *call) error { return c.lock.Release(c.ctx) }
 
 func releaseLockOverHTTP(c *call) error {
-	return c.sendHTTP(http.MethodDelete, fmt.Sprintf("locks%s?session_id=%d&sequencer=%d", c.path, c.session.ID(), c.lock.Sequencer()), nil)
+	return c.sendHTTP(http.MethodDelete,
+		fmt.Sprintf("locks%s?session_id=%d&sequencer=%d", c.path, c.session.ID(), c.lock.Sequencer()), nil)
 }
 
 // queueWaiter queues the shared session. waitForResult then replaces c.lock with its grant.

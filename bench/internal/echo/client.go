@@ -32,7 +32,9 @@ type Connection struct {
 // NewConnection takes ownership of socket.
 func NewConnection(socket net.Conn) *Connection {
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	c := &Connection{frames: frameconn.New(socket, connectionOptions), lifetime: lifetime, pending: make(map[uint64]chan struct{})}
+	c := &Connection{
+		frames: frameconn.New(socket, connectionOptions), lifetime: lifetime, pending: make(map[uint64]chan struct{}),
+	}
 	go func() {
 		defer endLifetime()
 		for reply, isValid := readMessage(c.frames); isValid; reply, isValid = readMessage(c.frames) {

@@ -42,7 +42,9 @@ func readMessage(frames *frameconn.Conn) (message, bool) {
 	if err != nil || len(frame) < headerBytes {
 		return message{}, false
 	}
-	received := message{binary.BigEndian.Uint64(frame), int(binary.BigEndian.Uint32(frame[8:])), len(frame) - headerBytes}
+	received := message{
+		binary.BigEndian.Uint64(frame), int(binary.BigEndian.Uint32(frame[8:])), len(frame) - headerBytes,
+	}
 	return received, received.replyPaddingBytes <= maxPaddingBytes
 }
 

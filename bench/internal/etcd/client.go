@@ -66,7 +66,8 @@ func (d *driver) Connect(_ context.Context, config workload.ClientConfig) (workl
 			return nil, err
 		}
 		channel, c.connections = router, router
-		c.watcher = clientv3.NewWatchFromWatchClient(pb.NewWatchClient(router), clientv3.NewCtxClient(context.Background()))
+		c.watcher = clientv3.NewWatchFromWatchClient(pb.NewWatchClient(router),
+			clientv3.NewCtxClient(context.Background()))
 	}
 	c.keys, c.leases = pb.NewKVClient(channel), pb.NewLeaseClient(channel)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
@@ -88,7 +89,8 @@ func newStandardClient(config *workload.ClientConfig) (*clientv3.Client, error) 
 
 // callWithRetries repeats a request until it succeeds, etcd rejects it, or ctx or the client ends.
 func callWithRetries[Request, Reply any](
-	ctx context.Context, c *client, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+	ctx context.Context, c *client, method func(context.Context, Request, ...grpc.CallOption) (Reply, error),
+	request Request,
 ) (Reply, error) {
 	for attempt := 0; ; attempt++ {
 		attemptContext, cancel := context.WithTimeout(ctx, c.attemptTimeout)
@@ -117,7 +119,9 @@ func (c *client) Get(ctx context.Context, path string) ([]byte, error) {
 }
 
 func compareCreateRevision(key []byte, revision int64) []*pb.Compare {
-	return []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}}}
+	return []*pb.Compare{
+		{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}},
+	}
 }
 
 func wrapPut(put *pb.PutRequest) *pb.RequestOp {
@@ -155,7 +159,8 @@ func (c *client) createKey(ctx context.Context, put *pb.PutRequest) error {
 		Success: []*pb.RequestOp{wrapPut(put)},
 		Failure: []*pb.RequestOp{wrapRange(&pb.RangeRequest{Key: put.GetKey()})},
 	})
-	if err == nil && !reply.GetSucceeded() && !bytes.Equal(reply.GetResponses()[0].GetResponseRange().GetKvs()[0].GetValue(), put.GetValue()) {
+	if err == nil && !reply.GetSucceeded() &&
+		!bytes.Equal(reply.GetResponses()[0].GetResponseRange().GetKvs()[0].GetValue(), put.GetValue()) {
 		return workload.ErrExists
 	}
 	return err
@@ -169,7 +174,8 @@ func (c *client) Delete(ctx context.Context, path string) error {
 func (c *client) CreateFiles(ctx context.Context, files []workload.File) error {
 	transaction := new(pb.TxnRequest)
 	for _, file := range files {
-		transaction.Success = append(transaction.Success, wrapPut(&pb.PutRequest{Key: []byte(file.Path), Value: file.Content}))
+		transaction.Success = append(transaction.Success,
+			wrapPut(&pb.PutRequest{Key: []byte(file.Path), Value: file.Content}))
 	}
 	_, err := callWithRetries(ctx, c, c.keys.Txn, transaction)
 	return err

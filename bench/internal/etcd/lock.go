@@ -29,7 +29,8 @@ type lock struct {
 func (s *session) Acquire(ctx context.Context, path string, onQueued func()) (workload.Lock, error) {
 	c := s.client
 	l := &lock{client: c, key: fmt.Appendf(nil, "%s/%x", path, s.leaseID)}
-	listClaims := wrapRange(&pb.RangeRequest{Key: []byte(path + "/"), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(path + "/"))})
+	listClaims := wrapRange(
+		&pb.RangeRequest{Key: []byte(path + "/"), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(path + "/"))})
 	reply, err := callWithRetries(ctx, c, c.keys.Txn, &pb.TxnRequest{
 		Compare: compareCreateRevision(l.key, 0),
 		Success: []*pb.RequestOp{wrapPut(&pb.PutRequest{Key: l.key, Lease: s.leaseID}), listClaims},
@@ -50,9 +51,15 @@ func (s *session) Acquire(ctx context.Context, path string, onQueued func()) (wo
 }
 
 // waitForPredecessors takes the claims that existed at revision, the lock's own included.
-func (l *lock) waitForPredecessors(ctx context.Context, claims []*mvccpb.KeyValue, revision int64, onQueued func()) error {
-	slices.SortFunc(claims, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.GetCreateRevision(), b.GetCreateRevision()) })
-	position := slices.IndexFunc(claims, func(claim *mvccpb.KeyValue) bool { return string(claim.GetKey()) == string(l.key) })
+func (l *lock) waitForPredecessors(
+	ctx context.Context, claims []*mvccpb.KeyValue, revision int64, onQueued func(),
+) error {
+	slices.SortFunc(claims, func(a, b *mvccpb.KeyValue) int {
+		return cmp.Compare(a.GetCreateRevision(), b.GetCreateRevision())
+	})
+	position := slices.IndexFunc(claims, func(claim *mvccpb.KeyValue) bool {
+		return string(claim.GetKey()) == string(l.key)
+	})
 	l.createRevision = claims[position].GetCreateRevision()
 	if position > 0 {
 		onQueued()

@@ -31,7 +31,9 @@ const (
 var errRerouted = status.Error(codes.Unavailable, "the member or the leader was replaced")
 
 // dialMember uses the default dialer if dial is nil.
-func dialMember(address string, dial func(context.Context, string) (net.Conn, error), reconnectDelay time.Duration) (*grpc.ClientConn, error) {
+func dialMember(
+	address string, dial func(context.Context, string) (net.Conn, error), reconnectDelay time.Duration,
+) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
@@ -42,7 +44,9 @@ func dialMember(address string, dial func(context.Context, string) (net.Conn, er
 		grpc.WithStaticConnWindowSize(1<<20),
 		grpc.WithStaticStreamWindowSize(1<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1, Jitter: 0.5},
+			Backoff: backoff.Config{
+				BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1, Jitter: 0.5,
+			},
 			MinConnectTimeout: connectTimeout,
 		}))
 }
@@ -128,10 +132,13 @@ func (r *router) Invoke(ctx context.Context, method string, request, reply any, 
 		return err
 	}
 	defer selected.release()
-	return selected.connection.Invoke(selected.ctx, method, request, reply, append(callOptions, grpc.WaitForReady(true))...)
+	return selected.connection.Invoke(selected.ctx, method, request, reply,
+		append(callOptions, grpc.WaitForReady(true))...)
 }
 
-func (r *router) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, callOptions ...grpc.CallOption) (grpc.ClientStream, error) {
+func (r *router) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, callOptions ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	isRenewal := method == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName
 	if isRenewal {
 		r.connectAll()
@@ -140,7 +147,8 @@ func (r *router) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	if err != nil {
 		return nil, err
 	}
-	stream, err := selected.connection.NewStream(selected.ctx, description, method, append(callOptions, grpc.WaitForReady(true))...)
+	stream, err := selected.connection.NewStream(selected.ctx, description, method,
+		append(callOptions, grpc.WaitForReady(true))...)
 	if err != nil {
 		selected.release()
 		return nil, errRerouted

@@ -20,7 +20,8 @@ type session struct {
 }
 
 func (c *client) OpenSession(ctx context.Context) (workload.Session, error) {
-	reply, err := callWithRetries(ctx, c, c.leases.LeaseGrant, &pb.LeaseGrantRequest{TTL: int64(c.config.SessionLease.Seconds())})
+	reply, err := callWithRetries(ctx, c, c.leases.LeaseGrant,
+		&pb.LeaseGrantRequest{TTL: int64(c.config.SessionLease.Seconds())})
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +53,8 @@ func (c *client) runRenewals() {
 	interval := c.config.SessionLease / 3
 	for delay := rand.N(interval); clock.Sleep(c.lifetime, delay) == nil; delay = interval {
 		if leaseIDs := c.listLeases(); len(leaseIDs) > 0 {
-			expiredIDs, _ := callWithRetries(c.lifetime, c, c.renewLeases, leaseIDs) // It fails only when the client ends.
+			// It fails only when the client ends.
+			expiredIDs, _ := callWithRetries(c.lifetime, c, c.renewLeases, leaseIDs)
 			c.recordExpiries(expiredIDs)
 		}
 		if c.requestsProgress && c.hasWatch.Load() {
@@ -73,14 +75,17 @@ func (c *client) recordExpiries(leaseIDs []int64) {
 	for _, leaseID := range leaseIDs {
 		if c.removeLease(leaseID) {
 			c.config.History.Write(&history.Record{
-				Kind: history.KindSessionExpired, Worker: c.config.WorkerID, Session: uint64(leaseID), Completed: clock.Now(),
+				Kind: history.KindSessionExpired, Worker: c.config.WorkerID, Session: uint64(leaseID),
+				Completed: clock.Now(),
 			})
 		}
 	}
 }
 
 // renewLeases pipelines the renewals on one stream.
-func (c *client) renewLeases(ctx context.Context, leaseIDs []int64, callOptions ...grpc.CallOption) (expiredIDs []int64, err error) {
+func (c *client) renewLeases(
+	ctx context.Context, leaseIDs []int64, callOptions ...grpc.CallOption,
+) (expiredIDs []int64, err error) {
 	stream, err := c.leases.LeaseKeepAlive(ctx, callOptions...)
 	if err != nil {
 		return nil, err

@@ -37,12 +37,14 @@ const (
 )
 
 var definitions = options.Definitions{
-	"heartbeat_ms":       {Tuned: "10"},
-	"election_ms":        {Tuned: "100"},
-	"catchup_entries":    {Tuned: "200000"},
-	"snapshot_count":     {},
-	"gogc":               {Tuned: "400"},
-	"route":              {Default: routeStandard, Tuned: routeLeader, Choices: []string{routeStandard, routeLeader, routeFollower}},
+	"heartbeat_ms":    {Tuned: "10"},
+	"election_ms":     {Tuned: "100"},
+	"catchup_entries": {Tuned: "200000"},
+	"snapshot_count":  {},
+	"gogc":            {Tuned: "400"},
+	"route": {
+		Default: routeStandard, Tuned: routeLeader, Choices: []string{routeStandard, routeLeader, routeFollower},
+	},
 	"attempt_timeout_ms": {Default: "2000", Tuned: "5000"},
 	"poll_ms":            {Default: "10", Tuned: "10"},
 }

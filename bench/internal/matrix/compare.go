@@ -53,13 +53,15 @@ func NewCompareCommand(systems []system.System) *cobra.Command {
 	var faults []string
 	var loads []float64
 	command := &cobra.Command{
-		Use: "compare", Short: "Run the reference load for every system, fault and load, alternately", Args: cobra.NoArgs,
+		Use: "compare", Short: "Run the reference load for every system, fault and load, alternately",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if !command.Flags().Changed("files") {
 				c.FileCount = c.WorkerCount * fullFileCount / fullWorkerCount
 			}
 			c.Warmup = m.warmup
-			if c.Phases, err = listPhases(faults, loads); err != nil {
+			c.Phases, err = listPhases(faults, loads)
+			if err != nil {
 				return err
 			}
 			return m.run(command, c.buildDrill(), c.runTrial)
@@ -67,12 +69,14 @@ func NewCompareCommand(systems []system.System) *cobra.Command {
 	}
 	m.registerFlags(command, "etcd-tuned")
 	flags := command.Flags()
-	flags.StringSliceVar(&faults, "faults", []string{"none", "kill", "pause"}, "fault types, of "+strings.Join(faultNames, ","))
+	flags.StringSliceVar(&faults, "faults", []string{"none", "kill", "pause"},
+		"fault types, of "+strings.Join(faultNames, ","))
 	flags.Float64SliceVar(&loads, "loads", []float64{1}, "factors of the request rates")
 	flags.IntVar(&c.WorkerCount, "workers", fullWorkerCount, "workers; sessions, shards and rates are proportional")
 	flags.IntVar(&c.FileCount, "files", 0, "preloaded files (default: proportional to --workers)")
 	flags.IntVar(&c.FaultCount, "fault-count", 20, "faults in each measurement")
-	flags.DurationVar(&c.DrainTimeout, "drain", 10*time.Second, "wait for the backlog after each measurement; the rest is unfinished")
+	flags.DurationVar(&c.DrainTimeout, "drain", 10*time.Second,
+		"wait for the backlog after each measurement; the rest is unfinished")
 	flags.DurationVar(&c.slack, "slack", 3*time.Minute, "time beyond twice its schedule after which a drill is ended")
 	return command
 }

@@ -35,13 +35,18 @@ type outcome struct {
 	report    *report.Report
 }
 
-func (t *trial) newDrillCommand(ctx context.Context, d drill, scriptPath string, arguments ...string) (*exec.Cmd, error) {
-	arguments = append([]string{"drill", "run", scriptPath, "--system", t.variant.getSystem(), "--seed", strconv.FormatUint(t.seed, 10)}, arguments...)
+func (t *trial) newDrillCommand(
+	ctx context.Context, d drill, scriptPath string, arguments ...string,
+) (*exec.Cmd, error) {
+	arguments = append([]string{
+		"drill", "run", scriptPath, "--system", t.variant.getSystem(), "--seed", strconv.FormatUint(t.seed, 10),
+	}, arguments...)
 	if t.inventory != "" {
 		arguments = append(arguments, "--inventory", t.inventory, "--token-file", t.tokenPath)
 	}
 	usesTLS := "tls=" + strconv.FormatBool(t.variant.getSystem() == lockcellSystem)
-	for _, assignment := range slices.Concat([]string{usesTLS}, d.assignments, t.assignments, t.variant.listAssignments()) {
+	assignments := slices.Concat([]string{usesTLS}, d.assignments, t.assignments, t.variant.listAssignments())
+	for _, assignment := range assignments {
 		arguments = append(arguments, "--set", assignment)
 	}
 	executable, err := os.Executable()
@@ -67,7 +72,8 @@ func (t *trial) validateDrill(ctx context.Context, d drill) error {
 
 // runDrill returns an error only if there is no report. A system that collapses is a result.
 func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
-	directory, err := os.MkdirTemp(t.outputDirectory, fmt.Sprintf("%s-%s-", time.Now().Format("150405"), t.variant.getSystem()))
+	directory, err := os.MkdirTemp(t.outputDirectory,
+		fmt.Sprintf("%s-%s-", time.Now().Format("150405"), t.variant.getSystem()))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +85,8 @@ func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
 		return nil, err
 	}
 	defer log.Close()
-	command, err := t.newDrillCommand(ctx, d, directory+".drill", "--output-dir", directory, "--script-timeout", d.timeout.String())
+	command, err := t.newDrillCommand(ctx, d, directory+".drill", "--output-dir", directory,
+		"--script-timeout", d.timeout.String())
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +109,8 @@ func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
 
 func loadOutcome(directory string) (result *outcome, err error) {
 	result = &outcome{directory: directory}
-	if result.run, err = history.LoadRun(directory); err != nil {
+	result.run, err = history.LoadRun(directory)
+	if err != nil {
 		return nil, err
 	}
 	encoded, err := os.ReadFile(filepath.Join(directory, report.JSONFileName))

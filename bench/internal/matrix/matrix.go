@@ -62,10 +62,13 @@ func (m *matrix) registerFlags(command *cobra.Command, etcdVariant string) {
 	flags.StringArrayVar(&m.assignments, "set", nil, "`NAME=VALUE` sets a script variable for every system; repeatable")
 	flags.IntVar(&m.repetitionCount, "repetitions", 3, "runs of each system")
 	flags.Uint64Var(&m.seed, "seed", 0, "seed of the first repetition (default: random)")
-	flags.StringArrayVar(&m.inventories, "inventory", nil, "`file` with one group of machines; repeat it to run repetitions on several groups at once")
+	flags.StringArrayVar(&m.inventories, "inventory", nil,
+		"`file` with one group of machines; repeat it to run repetitions on several groups at once")
 	flags.StringVar(&m.tokenPath, "token-file", "", "`file` with the secret of the agents")
-	flags.StringVar(&m.outputDirectory, "output-dir", "drill-output/bench", "`directory` to which the results are added")
-	flags.BoolVar(&m.keepsHistory, "keep-history", false, "keep all histories, not only those of lockcell runs that did not pass")
+	flags.StringVar(&m.outputDirectory, "output-dir", "drill-output/bench",
+		"`directory` to which the results are added")
+	flags.BoolVar(&m.keepsHistory, "keep-history", false,
+		"keep all histories, not only those of lockcell runs that did not pass")
 	flags.DurationVar(&m.warmup, "warmup", 5*time.Second, "load before each measurement")
 }
 
@@ -93,7 +96,8 @@ func (m *matrix) planTrials() [][]trial {
 		group := repetition % len(inventories)
 		for position := range m.variants {
 			selected := variant(m.variants[(position+repetition)%len(m.variants)])
-			trialsByGroup[group] = append(trialsByGroup[group], trial{m, selected, m.seed + uint64(repetition), inventories[group]})
+			trialsByGroup[group] = append(trialsByGroup[group],
+				trial{m, selected, m.seed + uint64(repetition), inventories[group]})
 		}
 	}
 	return trialsByGroup

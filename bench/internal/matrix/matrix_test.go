@@ -28,7 +28,9 @@ func TestGeneratedScriptIsValidForEveryFault(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, phases, 2*len(faultNames))
 	require.Equal(t, "none_0_25", phases[0].FormatTimerName())
-	source := comparison{WorkerCount: 6000, FileCount: 10, FaultCount: 20, DrainTimeout: 1e9, Phases: phases}.buildDrill().script
+	source := comparison{
+		WorkerCount: 6000, FileCount: 10, FaultCount: 20, DrainTimeout: 1e9, Phases: phases,
+	}.buildDrill().script
 	_, err = script.Parse("compare", strings.NewReader(string(source)), nil)
 	require.NoError(t, err)
 }
@@ -53,15 +55,20 @@ func TestPeakSearchBracketsAndBisects(t *testing.T) {
 func TestSummaryKeepsCollapsedRunsAndComparesWithTheBestPeer(t *testing.T) {
 	m := &matrix{outputDirectory: t.TempDir(), output: io.Discard}
 	for name, latencies := range map[variant][]float64{
-		"lockcell": {30, 10, 20}, "etcd": {100, report.InfiniteMs, 200}, "zookeeper": {900, 900, 900}, "echo": {1, 1, 1},
+		"lockcell": {30, 10, 20}, "etcd": {100, report.InfiniteMs, 200}, "zookeeper": {900, 900, 900},
+		"echo": {1, 1, 1},
 	} {
 		for _, latency := range latencies {
-			require.NoError(t, m.saveRow(&row{Scenario: "kill", Variant: name, Verdict: report.VerdictPassed, Phase: report.Phase{WorstClassP99Ms: latency}}))
+			require.NoError(t, m.saveRow(&row{
+				Scenario: "kill", Variant: name, Verdict: report.VerdictPassed,
+				Phase: report.Phase{WorstClassP99Ms: latency},
+			}))
 		}
 	}
 	for rate, isSustained := range map[int]bool{100: true, 200: true, 400: false} {
 		require.NoError(t, m.saveRow(&row{
-			Scenario: "peak", Variant: "etcd", OfferedRate: rate, IsSustained: isSustained, Phase: report.Phase{ThroughputPerSecond: float64(rate)},
+			Scenario: "peak", Variant: "etcd", OfferedRate: rate, IsSustained: isSustained,
+			Phase: report.Phase{ThroughputPerSecond: float64(rate)},
 		}))
 	}
 	var table strings.Builder

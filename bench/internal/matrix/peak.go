@@ -19,7 +19,8 @@ const (
 )
 
 // etcdThroughputVariant drops the settings that shorten a failover, because they cost throughput.
-const etcdThroughputVariant = "etcd-tuned,serve.route=follower,serve.poll_ms=1000,serve.heartbeat_ms=100,serve.election_ms=1000"
+const etcdThroughputVariant = "etcd-tuned,serve.route=follower,serve.poll_ms=1000," +
+	"serve.heartbeat_ms=100,serve.election_ms=1000"
 
 //go:embed peak.drill
 var peakScript []byte
@@ -62,7 +63,8 @@ func NewPeakCommand(systems []system.System) *cobra.Command {
 func (s *peakSearch) buildDrill(task string, rate int, warmup time.Duration) drill {
 	const overheadTimeout = 5 * time.Minute
 	return drill{script: peakScript, timeout: warmup + s.duration + overheadTimeout, assignments: []string{
-		"task=" + task, fmt.Sprint("rate=", rate), fmt.Sprint("warmup=", warmup.Milliseconds()), fmt.Sprint("duration=", s.duration.Milliseconds()),
+		"task=" + task, fmt.Sprint("rate=", rate), fmt.Sprint("warmup=", warmup.Milliseconds()),
+		fmt.Sprint("duration=", s.duration.Milliseconds()),
 	}}
 }
 

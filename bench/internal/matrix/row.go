@@ -38,7 +38,8 @@ type row struct {
 
 func (t *trial) newRow(scenario string, result *outcome, timerName string) *row {
 	r := &row{
-		Scenario: scenario, Variant: t.variant, Seed: t.seed, Inventory: t.inventory, Directory: filepath.Base(result.directory),
+		Scenario: scenario, Variant: t.variant, Seed: t.seed, Inventory: t.inventory,
+		Directory:           filepath.Base(result.directory),
 		Phase:               report.Phase{WorstClassP99Ms: report.InfiniteMs},
 		Verdict:             result.report.Verdict,
 		HealthySessionsLost: result.report.HealthySessionsLost,
@@ -76,7 +77,8 @@ func (m *matrix) saveRow(r *row) error {
 	defer m.mutex.Unlock()
 	fmt.Fprintf(m.output, "%s, %s, seed %d: p99 %s ms at %.0f/s, %s\n",
 		r.Scenario, r.Variant, r.Seed, formatLatency(r.Phase.WorstClassP99Ms), r.Phase.ThroughputPerSecond, r.Verdict)
-	file, err := os.OpenFile(filepath.Join(m.outputDirectory, resultsFileName), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+	file, err := os.OpenFile(filepath.Join(m.outputDirectory, resultsFileName), os.O_APPEND|os.O_CREATE|os.O_WRONLY,
+		0o644)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,8 @@ import (
 // NewTableCommand returns the command "table".
 func NewTableCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "table DIRECTORY...", Short: "Print the results of earlier compare and peak commands", Args: cobra.MinimumNArgs(1),
+		Use: "table DIRECTORY...", Short: "Print the results of earlier compare and peak commands",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
 			return printResults(command.OutOrStdout(), directories)
 		},
@@ -56,14 +57,16 @@ func formatLatency(milliseconds float64) string {
 
 func printRuns(table io.Writer, rows []row) {
 	fmt.Fprintln(table, "\nEvery run (latencies in ms)")
-	fmt.Fprintln(table, "scenario\tsystem\tseed\tops/s\tp50\tp99 read\tp99 write\tp99 lock\tincomplete\telections\tsessions lost\t"+
-		"cell cores\treplica MB\tlag p99\tgenerator CPU\tverdict")
+	fmt.Fprintln(table,
+		"scenario\tsystem\tseed\tops/s\tp50\tp99 read\tp99 write\tp99 lock\tincomplete\telections\tsessions lost\t"+
+			"cell cores\treplica MB\tlag p99\tgenerator CPU\tverdict")
 	for _, r := range rows {
 		p := &r.Phase
 		if r.OfferedRate != 0 {
 			r.Scenario += fmt.Sprint(" rate=", r.OfferedRate)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.0f\t%s\t", r.Scenario, r.Variant, r.Seed, p.ThroughputPerSecond, formatLatency(p.LatencyMs.P50))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.0f\t%s\t", r.Scenario, r.Variant, r.Seed, p.ThroughputPerSecond,
+			formatLatency(p.LatencyMs.P50))
 		for _, class := range []string{"read", "write", "lock"} {
 			latency := "-"
 			if quantiles := p.LatencyMsByClass[class]; quantiles.Count > 0 {
@@ -71,8 +74,9 @@ func printRuns(table io.Writer, rows []row) {
 			}
 			fmt.Fprint(table, latency, "\t")
 		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%.2f\t%d\t%s\t%.0f%%\t%s\n", p.Operations.Failed+p.Operations.Unfinished, r.ElectionCount,
-			r.HealthySessionsLost, p.CellCPUCores, r.PeakResidentBytes/1e6, formatLatency(p.GeneratorLagMs.P99), r.GeneratorCPUPercent, r.Verdict)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%.2f\t%d\t%s\t%.0f%%\t%s\n", p.Operations.Failed+p.Operations.Unfinished,
+			r.ElectionCount, r.HealthySessionsLost, p.CellCPUCores, r.PeakResidentBytes/1e6,
+			formatLatency(p.GeneratorLagMs.P99), r.GeneratorCPUPercent, r.Verdict)
 	}
 }
 
@@ -121,7 +125,8 @@ func summarizeRows(rows []row) []series {
 func formatRatio(subject *series, all []series) string {
 	var medians []float64
 	for _, other := range all {
-		if name := other.variant.getSystem(); other.scenario == subject.scenario && name != lockcellSystem && name != echoSystem {
+		name := other.variant.getSystem()
+		if other.scenario == subject.scenario && name != lockcellSystem && name != echoSystem {
 			medians = append(medians, other.getMedian())
 		}
 	}
@@ -146,7 +151,8 @@ func printSummary(table io.Writer, all []series) {
 		for _, value := range s.values {
 			values = append(values, s.formatValue(value))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", s.scenario, s.variant, s.formatValue(s.getMedian()), strings.Join(values, " "), formatRatio(&s, all))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", s.scenario, s.variant, s.formatValue(s.getMedian()),
+			strings.Join(values, " "), formatRatio(&s, all))
 	}
 }
 

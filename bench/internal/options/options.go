@@ -30,10 +30,12 @@ func (d Definitions) Validate(overrides map[string]string, usesTLS bool) error {
 	for name, value := range overrides {
 		option, exists := d[name]
 		if !exists {
-			return fmt.Errorf("unknown option serve.%s: expected one of [%s]", name, strings.Join(slices.Sorted(maps.Keys(d)), ", "))
+			return fmt.Errorf("unknown option serve.%s: expected one of [%s]", name,
+				strings.Join(slices.Sorted(maps.Keys(d)), ", "))
 		}
 		if option.Choices != nil && !slices.Contains(option.Choices, value) {
-			return fmt.Errorf("option serve.%s is %q, expected one of %s", name, value, strings.Join(option.Choices, ", "))
+			return fmt.Errorf("option serve.%s is %q, expected one of %s", name, value,
+				strings.Join(option.Choices, ", "))
 		}
 		if _, err := strconv.ParseUint(value, 10, 31); option.Choices == nil && err != nil {
 			return fmt.Errorf("option serve.%s is %q, expected a non-negative integer", name, value)

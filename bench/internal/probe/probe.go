@@ -54,7 +54,8 @@ func (p *prober) measureOperation(ctx context.Context, name string, operation fu
 	})
 	if err == nil {
 		fmt.Fprintf(p.output, "%s: p50 %.3f ms, p99 %.3f ms, max %.3f ms, %d samples\n", name,
-			history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99), history.ConvertToMs(summary.Max), summary.Count)
+			history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99), history.ConvertToMs(summary.Max),
+			summary.Count)
 	}
 	return err
 }
@@ -66,7 +67,9 @@ func (p *prober) measureRoundTrip(ctx context.Context, address string) error {
 	}
 	connection := echo.NewConnection(socket)
 	defer connection.Abort()
-	return p.measureOperation(ctx, "round trip", func() error { return connection.Exchange(ctx, payloadBytes, payloadBytes) })
+	return p.measureOperation(ctx, "round trip", func() error {
+		return connection.Exchange(ctx, payloadBytes, payloadBytes)
+	})
 }
 
 // measureFsync times an append, which also commits file system metadata, and then an overwrite of
@@ -98,5 +101,7 @@ func (p *prober) measureFsync(ctx context.Context, directory string) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return p.measureOperation(ctx, "overwrite and fdatasync", func() error { return writeRecord(offset % segmentBytes) })
+	return p.measureOperation(ctx, "overwrite and fdatasync", func() error {
+		return writeRecord(offset % segmentBytes)
+	})
 }

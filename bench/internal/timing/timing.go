@@ -19,7 +19,9 @@ type Summary struct {
 
 // Measure repeats sample on concurrency goroutines for duration, at least once on each. sample returns
 // the latency of one operation.
-func Measure(ctx context.Context, concurrency int, duration time.Duration, sample func(context.Context) (time.Duration, error)) (Summary, error) {
+func Measure(
+	ctx context.Context, concurrency int, duration time.Duration, sample func(context.Context) (time.Duration, error),
+) (Summary, error) {
 	deadline := time.Now().Add(duration)
 	latenciesByGoroutine := make([][]time.Duration, concurrency)
 	group, ctx := errgroup.WithContext(ctx)

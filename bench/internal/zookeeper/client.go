@@ -44,7 +44,8 @@ func (d *driver) Connect(ctx context.Context, config workload.ClientConfig) (wor
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	var err error
-	if c.firstSession, err = c.openSession(ctx); err != nil {
+	c.firstSession, err = c.openSession(ctx)
+	if err != nil {
 		c.Abort()
 		return nil, err
 	}
@@ -145,7 +146,8 @@ func (c *client) CreateFiles(ctx context.Context, files []workload.File) error {
 // discards its events.
 func (c *client) Watch(ctx context.Context, nodePath string) error {
 	const persistentWatchMode = 0
-	watch, key := request{operationAddWatch, encodePath(nodePath).appendInt(persistentWatchMode)}, "persistent "+nodePath
+	watch := request{operationAddWatch, encodePath(nodePath).appendInt(persistentWatchMode)}
+	key := "persistent " + nodePath
 	disconnected, err := c.firstSession.setWatch(ctx, key, watch)
 	if err != nil {
 		return err

@@ -78,7 +78,8 @@ func (s *session) selectServer(attempt, failureCount int) (int, error) {
 		var waitEnded <-chan time.Time
 		if view.Leader != monitor.NoLeader {
 			// All followers are back when only the failed leader is missing.
-			if index := view.SelectFollower(s.preferences); index == s.preferences[0] || len(view.Followers) >= len(s.preferences)-2 {
+			if index := view.SelectFollower(s.preferences); index == s.preferences[0] ||
+				len(view.Followers) >= len(s.preferences)-2 {
 				return index, nil
 			}
 			remaining := followerWaitTime - time.Since(view.TermStart)
@@ -127,7 +128,8 @@ func (s *session) useServer(service context.Context, address string) bool {
 
 func (s *session) exchangeHandshake(frames *frameconn.Conn) bool {
 	leaseMs := int32(s.client.config.SessionLease.Milliseconds())
-	hello := record{}.appendInt(0).appendLong(s.lastZxid).appendInt(leaseMs).appendLong(s.id).appendBytes(s.password).appendBool(false)
+	hello := record{}.appendInt(0).appendLong(s.lastZxid).appendInt(leaseMs).appendLong(s.id).
+		appendBytes(s.password).appendBool(false)
 	if frames.Send(hello) != nil {
 		return false
 	}
@@ -141,7 +143,8 @@ func (s *session) exchangeHandshake(frames *frameconn.Conn) bool {
 		s.endLifetime(workload.ErrSessionExpired)
 		if !s.client.isClosing.Load() {
 			s.client.config.History.Write(&history.Record{
-				Kind: history.KindSessionExpired, Worker: s.client.config.WorkerID, Session: uint64(s.id), Completed: clock.Now(),
+				Kind: history.KindSessionExpired, Worker: s.client.config.WorkerID, Session: uint64(s.id),
+				Completed: clock.Now(),
 			})
 		}
 		return false

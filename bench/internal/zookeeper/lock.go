@@ -46,7 +46,8 @@ func (s *session) Acquire(ctx context.Context, path string, onQueued func()) (wo
 // before it creates another.
 func (s *session) createClaim(ctx context.Context, path, prefix string) ([]string, error) {
 	for {
-		bodies, err := s.callOnce(ctx, newCreate(path+"/"+prefix, nil, modeEphemeralSequential), newRead(operationGetChildren, path, false))
+		bodies, err := s.callOnce(ctx, newCreate(path+"/"+prefix, nil, modeEphemeralSequential),
+			newRead(operationGetChildren, path, false))
 		if err == nil {
 			if queue := selectQueue(bodies[1].readStrings(), prefix); len(queue) > 0 {
 				return queue, nil
@@ -69,7 +70,9 @@ func (s *session) findClaim(ctx context.Context, path, prefix string) ([]string,
 
 // selectQueue returns the claims in order, up to and including the one with prefix, or none without it.
 func selectQueue(claims []string, prefix string) []string {
-	slices.SortFunc(claims, func(a, b string) int { return strings.Compare(a[claimPrefixLength:], b[claimPrefixLength:]) })
+	slices.SortFunc(claims, func(a, b string) int {
+		return strings.Compare(a[claimPrefixLength:], b[claimPrefixLength:])
+	})
 	return claims[:slices.IndexFunc(claims, func(claim string) bool { return strings.HasPrefix(claim, prefix) })+1]
 }
 

@@ -138,7 +138,8 @@ type reply struct {
 func encodePath(path string) record { return make(record, 0, len(path)+16).appendString(path) }
 
 func newCreate(path string, content []byte, mode int32) request {
-	body := encodePath(path).appendBytes(content).appendInt(1).appendInt(allPermissions).appendString("world").appendString("anyone")
+	body := encodePath(path).appendBytes(content).appendInt(1).appendInt(allPermissions).
+		appendString("world").appendString("anyone")
 	return request{operationCreate, body.appendInt(mode)}
 }
 

@@ -61,7 +61,8 @@ func (s *session) callOnce(ctx context.Context, requests ...request) ([]decoder,
 	for _, next := range requests {
 		s.lastRequestID++
 		s.pending = append(s.pending, replies)
-		frame := append(make(record, 0, 8+len(next.body)).appendInt(s.lastRequestID).appendInt(next.operation), next.body...)
+		frame := append(make(record, 0, 8+len(next.body)).appendInt(s.lastRequestID).appendInt(next.operation),
+			next.body...)
 		if s.frames.Send(frame) != nil {
 			_ = s.frames.Close() // The reader fails the pending requests.
 		}

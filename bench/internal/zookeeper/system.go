@@ -46,8 +46,10 @@ var definitions = options.Definitions{
 	"min_notification_ms": {Tuned: "20"},
 	"max_notification_ms": {Tuned: "200"},
 	"leader_retry_ms":     {Tuned: "20"},
-	"route":               {Default: routeStandard, Tuned: routeFollower, Choices: []string{routeStandard, routeFollower}},
-	"poll_ms":             {Default: "50", Tuned: "50"},
+	"route": {
+		Default: routeStandard, Tuned: routeFollower, Choices: []string{routeStandard, routeFollower},
+	},
+	"poll_ms": {Default: "50", Tuned: "50"},
 }
 
 var propertyTemplates = map[string]string{
@@ -118,7 +120,9 @@ func findJarDirectory() (string, error) {
 }
 
 func writeConfiguration(launch *system.Launch, values options.Values) (string, error) {
-	lines := append(values.Format(map[string]string{"tick_ms": "tickTime=%s", "init_limit": "initLimit=%s", "sync_limit": "syncLimit=%s"}),
+	lines := append(values.Format(map[string]string{
+		"tick_ms": "tickTime=%s", "init_limit": "initLimit=%s", "sync_limit": "syncLimit=%s",
+	}),
 		"dataDir="+launch.DataDirectory,
 		"clientPortAddress="+launch.Listen.Host,
 		"clientPort="+strconv.Itoa(launch.Listen.ClientPort),
@@ -135,12 +139,14 @@ func writeConfiguration(launch *system.Launch, values options.Values) (string, e
 		if index == launch.Index {
 			member.PeerPort, member.AuxiliaryPort = launch.Listen.PeerPort, launch.Listen.AuxiliaryPort
 		}
-		lines = append(lines, fmt.Sprintf("server.%d=%s:%d", index+1, member.FormatAddress(member.PeerPort), member.AuxiliaryPort))
+		lines = append(lines,
+			fmt.Sprintf("server.%d=%s:%d", index+1, member.FormatAddress(member.PeerPort), member.AuxiliaryPort))
 	}
 	if err := os.MkdirAll(launch.DataDirectory, 0o700); err != nil {
 		return "", err
 	}
-	if err := os.WriteFile(filepath.Join(launch.DataDirectory, "myid"), []byte(strconv.Itoa(launch.Index+1)), 0o600); err != nil {
+	idPath := filepath.Join(launch.DataDirectory, "myid")
+	if err := os.WriteFile(idPath, []byte(strconv.Itoa(launch.Index+1)), 0o600); err != nil {
 		return "", err
 	}
 	configPath := filepath.Join(launch.ConfigDirectory, "zoo.cfg")

@@ -15,7 +15,8 @@ import (
 func buildProgram(t *testing.T, tags string) []byte {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "lockcell")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-tags="+tags, "-o", path, "../../../cmd/lockcell").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-tags="+tags, "-o", path,
+		"../../../cmd/lockcell").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	program, err := os.ReadFile(path)
 	require.NoError(t, err)

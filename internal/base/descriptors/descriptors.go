@@ -34,5 +34,7 @@ func GetBudget() Budget {
 func divideLimit(limit uint64) Budget {
 	usedCount := int(min(limit, maxUsedCount))
 	reservedCount := min(max(minReservedCount, usedCount/10), usedCount/2)
-	return Budget{ConnectionCount: usedCount - reservedCount, StateFileCount: reservedCount - min(otherCount, reservedCount/2)}
+	return Budget{
+		ConnectionCount: usedCount - reservedCount, StateFileCount: reservedCount - min(otherCount, reservedCount/2),
+	}
 }

@@ -3,7 +3,8 @@ package invariant
 
 import "fmt"
 
-// Fail panics with the formatted values. Callers test the condition themselves, so that a passing check allocates nothing.
+// Fail panics with the formatted values. Callers test the condition themselves, so that a passing check allocates
+// nothing.
 func Fail(format string, arguments ...any) {
 	panic("invariant violated: " + fmt.Sprintf(format, arguments...))
 }

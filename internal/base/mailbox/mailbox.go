@@ -20,7 +20,8 @@ type Mailbox[T any] struct {
 
 // Put adds items and wakes the consumer.
 func (m *Mailbox[T]) Put(items ...T) {
-	if m.PutWithoutWakeup(items...); m.Wake != nil {
+	m.PutWithoutWakeup(items...)
+	if m.Wake != nil {
 		m.Wake()
 	} else {
 		wakeup.Notify(m.Ready)

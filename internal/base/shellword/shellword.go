@@ -9,7 +9,8 @@ import (
 // Quote returns word as one literal word of a POSIX shell.
 func Quote(word string) string {
 	isSpecial := func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("+,-./:=@_", character)
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character) &&
+			!strings.ContainsRune("+,-./:=@_", character)
 	}
 	if word != "" && !strings.ContainsFunc(word, isSpecial) {
 		return word

@@ -42,7 +42,8 @@ func (s *segment) mayMatch(hash uint64) bool {
 }
 
 func (s *segment) selectEvents(selector Selector, cursor uint64) (events []*wire.Event) {
-	for _, event := range s.events[sort.Search(len(s.events), func(index int) bool { return s.events[index].Revision > cursor }):] {
+	firstIndex := sort.Search(len(s.events), func(index int) bool { return s.events[index].Revision > cursor })
+	for _, event := range s.events[firstIndex:] {
 		if selector.matchesEvent(event) {
 			events = append(events, event)
 		}
@@ -68,7 +69,8 @@ func (r *ring) push(s segment) {
 		}
 	}
 	s.sizeBytes += filterBitCount / 8
-	for r.sizeBytes += s.sizeBytes; r.sizeBytes > maxRingBytes && len(r.segments) > 0; r.segments = slices.Delete(r.segments, 0, 1) {
+	r.sizeBytes += s.sizeBytes
+	for ; r.sizeBytes > maxRingBytes && len(r.segments) > 0; r.segments = slices.Delete(r.segments, 0, 1) {
 		r.sizeBytes -= r.segments[0].sizeBytes
 	}
 	r.segments = append(r.segments, &s)
@@ -133,7 +135,8 @@ func (h *History) findSegment(cursor uint64) *segment {
 		return &h.open
 	}
 	recent := h.recent.segments
-	if index := sort.Search(len(recent), func(index int) bool { return recent[index].lastRevision > cursor }); index < len(recent) && recent[index].contains(cursor) {
+	index := sort.Search(len(recent), func(index int) bool { return recent[index].lastRevision > cursor })
+	if index < len(recent) && recent[index].contains(cursor) {
 		return recent[index]
 	}
 	for _, s := range slices.Backward(h.stored.segments) {

@@ -67,7 +67,8 @@ func readToken(path string) (string, error) {
 		return "", err
 	}
 	if len(lines) != 1 || len(lines[0].Text) < minTokenBytes {
-		return "", fmt.Errorf("%s: expected one line of at least %d random characters, as from `openssl rand -hex 32`", path, minTokenBytes)
+		return "", fmt.Errorf("%s: expected one line of at least %d random characters, as from `openssl rand -hex 32`",
+			path, minTokenBytes)
 	}
 	return lines[0].Text, nil
 }

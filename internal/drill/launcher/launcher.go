@@ -51,7 +51,8 @@ func Start(commandLine, environment []string, logPath string) (*Process, error) 
 		Path: "/proc/self/exe", Args: append([]string{os.Args[0], "drill", Subcommand}, commandLine...),
 		Env: environment, Stdout: &p.status, Stderr: logFile, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
-	if p.signals, err = p.launcher.StdinPipe(); err != nil {
+	p.signals, err = p.launcher.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	return p, p.launcher.Start()

@@ -33,7 +33,8 @@ func ReadLines(name string, source io.Reader) ([]Line, error) {
 		return nil, fmt.Errorf("%s: the file exceeds the limit of %d bytes", name, maxFileBytes)
 	}
 	var lines []Line
-	for index, text := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
+	normalized := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
+	for index, text := range strings.Split(normalized, "\n") {
 		text, _, _ = strings.Cut(text, "#")
 		if text = strings.TrimSpace(text); len(text) > maxLineBytes {
 			return nil, fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", name, index+1, maxLineBytes)

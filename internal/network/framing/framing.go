@@ -50,7 +50,8 @@ func Read(reader io.Reader, buffer *bytes.Buffer, maxBytes int) error {
 		return err
 	}
 	sizeBytes, err := ParseHeader(buffer.Bytes(), maxBytes)
-	if buffer.Reset(); err == nil {
+	buffer.Reset()
+	if err == nil {
 		err = fillBuffer(reader, buffer, sizeBytes)
 	}
 	if errors.Is(err, io.EOF) {
@@ -60,7 +61,9 @@ func Read(reader io.Reader, buffer *bytes.Buffer, maxBytes int) error {
 }
 
 // ReadMessage decodes the result of Read into message, which shares no memory with buffer.
-func ReadMessage(reader io.Reader, buffer *bytes.Buffer, maxBytes int, message interface{ UnmarshalVT([]byte) error }) error {
+func ReadMessage(
+	reader io.Reader, buffer *bytes.Buffer, maxBytes int, message interface{ UnmarshalVT([]byte) error },
+) error {
 	if err := Read(reader, buffer, maxBytes); err != nil {
 		return err
 	}

@@ -86,7 +86,8 @@ func (c *Checker) CheckPeer(socket net.Conn) error {
 	case err != nil:
 		return fmt.Errorf("identify the user at %s: %w", socket.RemoteAddr(), err)
 	case !c.isPermitted(userID):
-		return fmt.Errorf("user ID %d has no access: without TLS or --insecure, a replica accepts only its own user (ID %d) and root",
+		return fmt.Errorf("user ID %d has no access: without TLS or --insecure, a replica accepts only its own user "+
+			"(ID %d) and root",
 			userID, c.ownUserID)
 	}
 	return nil

@@ -30,7 +30,8 @@ func CheckServer(socket net.Conn) error {
 	case errors.Is(err, errClosedSocket), isResourceShortage(err):
 		return err
 	case err == nil && !checker.isPermitted(userID):
-		return fmt.Errorf("%s %w (ID %d): without TLS or the insecure option, a client uses only replicas of its own user (ID %d) and of root",
+		return fmt.Errorf("%s %w (ID %d): without TLS or the insecure option, a client uses only replicas of its own "+
+			"user (ID %d) and of root",
 			socket.RemoteAddr(), ErrOtherUser, userID, checker.ownUserID)
 	default:
 		return nil
@@ -39,5 +40,6 @@ func CheckServer(socket net.Conn) error {
 
 // isResourceShortage reports whether err is a temporary failure of a lookup, unlike the denial of a sandbox.
 func isResourceShortage(err error) bool {
-	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.ENOBUFS)
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) ||
+		errors.Is(err, unix.ENOBUFS)
 }

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// loopbackInterfaceIndex is the same in every network namespace. It also matches a socket that is bound to no device.
+	// loopbackInterfaceIndex is the same in every network namespace. It also matches a socket that is bound to no
+	// device.
 	loopbackInterfaceIndex = 1
 	noCookie               = math.MaxUint64
 	maxReplyBytes          = 4096
@@ -61,7 +62,9 @@ func encodeAddress(address net.Addr) (family uint8, host [16]byte, port [2]byte)
 
 // findSocketOwner looks up the TCP socket that is bound to local and connected to remote.
 func (c *Checker) findSocketOwner(local, remote net.Addr) (userID uint32, err error) {
-	query := socketQuery{Protocol: unix.IPPROTO_TCP, ID: socketID{InterfaceIndex: loopbackInterfaceIndex, Cookie: noCookie}}
+	query := socketQuery{
+		Protocol: unix.IPPROTO_TCP, ID: socketID{InterfaceIndex: loopbackInterfaceIndex, Cookie: noCookie},
+	}
 	query.Family, query.ID.LocalAddress, query.ID.LocalPort = encodeAddress(local)
 	_, query.ID.RemoteAddress, query.ID.RemotePort = encodeAddress(remote)
 	found, err := c.executeQuery(query)
@@ -82,7 +85,9 @@ func (c *Checker) findSocketOwner(local, remote net.Addr) (userID uint32, err er
 }
 
 func (c *Checker) executeQuery(query socketQuery) (found socketDescription, err error) {
-	query.Header = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	query.Header = unix.NlMsghdr{
+		Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST,
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := binary.Write(c.diagnostics, binary.NativeEndian, query); err != nil {

@@ -36,8 +36,12 @@ type budget struct {
 	omittedCount atomic.Uint64
 }
 
-func newBudgetTable(recordsPerSecond rate.Limit, burst int, newHandler func(principal string) slog.Handler) *budgetTable {
-	return &budgetTable{recordsPerSecond: recordsPerSecond, burst: burst, newHandler: newHandler, budgets: map[budgetKey]*budget{}}
+func newBudgetTable(
+	recordsPerSecond rate.Limit, burst int, newHandler func(principal string) slog.Handler,
+) *budgetTable {
+	return &budgetTable{
+		recordsPerSecond: recordsPerSecond, burst: burst, newHandler: newHandler, budgets: map[budgetKey]*budget{},
+	}
 }
 
 // admitRecord charges one record to the budget of key. It returns nil if that is exhausted.

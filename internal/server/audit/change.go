@@ -24,7 +24,8 @@ func DescribeChange(request *wire.Request) *Change {
 	switch operation := request.Operation.(type) {
 	case *wire.Request_SetAcl:
 		rule := apijson.NewACLRule(operation.SetAcl.GetRule())
-		return newChange("set_acl", "path", rule.Path, "rule_principal", rule.Principal, "permissions", strings.Join(rule.Permissions, ","))
+		return newChange("set_acl", "path", rule.Path, "rule_principal", rule.Principal,
+			"permissions", strings.Join(rule.Permissions, ","))
 	case *wire.Request_SetLimits:
 		return newChange("set_limits").addSetFields(operation.SetLimits.GetLimits().ProtoReflect())
 	case *wire.Request_SetQuota:
@@ -42,14 +43,16 @@ func DescribeChange(request *wire.Request) *Change {
 	case *wire.Request_Administer:
 		if member := operation.Administer; !member.IsReadOnly() {
 			return newChange(strings.ToLower(member.GetAction().String()),
-				"member", member.GetName(), "peer_address", member.GetPeerAddress(), "gateway_only", member.GetGatewayOnly())
+				"member", member.GetName(), "peer_address", member.GetPeerAddress(),
+				"gateway_only", member.GetGatewayOnly())
 		}
 	}
 	return nil
 }
 
 func describeGroupChange(request *wire.ChangeGroup) *Change {
-	change := newChange("change_group", "action", strings.ToLower(request.GetAction().String()), "path", request.GetPath())
+	change := newChange("change_group", "action", strings.ToLower(request.GetAction().String()),
+		"path", request.GetPath())
 	if request.GetWorkerName() != "" {
 		change.arguments = append(change.arguments, "worker_name", request.GetWorkerName())
 	}

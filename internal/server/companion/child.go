@@ -67,7 +67,8 @@ func receiveDescriptors(received chan<- int) {
 }
 
 func closeIfEnded(descriptor int) (isClosed bool) {
-	if count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0); err != nil || count == 0 {
+	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+	if count, err := unix.Poll(polled, 0); err != nil || count == 0 {
 		return false
 	}
 	_ = unix.Close(descriptor)

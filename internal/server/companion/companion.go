@@ -99,7 +99,8 @@ func useDescriptor(socket syscall.Conn, use func(descriptor int) error) error {
 }
 
 func (s *Supervisor) sendSocket(channel, descriptor int) {
-	if err := unix.Sendmsg(channel, []byte{0}, unix.UnixRights(descriptor), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); err != nil {
+	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	if err := unix.Sendmsg(channel, []byte{0}, unix.UnixRights(descriptor), nil, flags); err != nil {
 		s.logger.Warn("cannot pass a connection to a companion process", "error", err)
 	}
 }

@@ -90,7 +90,9 @@ func connectSockets(t testing.TB) (dialed net.Conn, accepted *net.TCPConn) {
 	return dialed, accepted
 }
 
-func startParent(t testing.TB, dialed net.Conn, accepted *net.TCPConn, count, megabytes int) (parent *exec.Cmd, companionIDs []string) {
+func startParent(
+	t testing.TB, dialed net.Conn, accepted *net.TCPConn, count, megabytes int,
+) (parent *exec.Cmd, companionIDs []string) {
 	t.Helper()
 	file, err := accepted.File()
 	require.NoError(t, err)
@@ -145,7 +147,9 @@ func TestCompanionsComeAndGoWithoutEndingConnections(t *testing.T) {
 	dialed, second := connectSockets(t)
 	supervisor.Register(second)
 	killedID := waitForHolders(second, 0)[0]
-	require.Eventually(t, func() bool { return len(findHolders(supervisor, first)) == 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return len(findHolders(supervisor, first)) == 0
+	}, testTimeout, time.Millisecond)
 	require.NoError(t, unix.Kill(killedID, unix.SIGKILL))
 	waitForHolders(second, killedID)
 	supervisor.Close()
@@ -174,7 +178,8 @@ func BenchmarkCrashHint(b *testing.B) {
 	for count, sorted := range delays {
 		slices.Sort(sorted)
 		for _, percentile := range []int{50, 90, 100} {
-			b.ReportMetric(sorted[(len(sorted)-1)*percentile/100], "ms-p"+strconv.Itoa(percentile)+"-companions="+strconv.Itoa(count))
+			b.ReportMetric(sorted[(len(sorted)-1)*percentile/100],
+				"ms-p"+strconv.Itoa(percentile)+"-companions="+strconv.Itoa(count))
 		}
 	}
 }

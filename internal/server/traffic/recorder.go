@@ -29,7 +29,8 @@ func (r *Recorder) IsActive() bool { return r.isActive.Load() }
 func (r *Recorder) TakeSample(wait func()) (*Sample, *wire.Error) {
 	sample := NewSample()
 	if !r.startSample(sample) {
-		return nil, wire.NewError(wire.Code_OVERLOADED, "this replica is already taking %d samples of its traffic", maxConcurrentSamples)
+		return nil, wire.NewError(wire.Code_OVERLOADED, "this replica is already taking %d samples of its traffic",
+			maxConcurrentSamples)
 	}
 	defer r.stopSample(sample)
 	wait()

@@ -25,7 +25,8 @@ func TestBusiestPathsAreFoundInBoundedMemory(t *testing.T) {
 			if index == pathCount/2 {
 				target := recorder.RecordRequest(Client{"export", "b"}, newRead("/large"))
 				file := &wire.File{Content: make([]byte, wire.MaxFileSizeBytes)}
-				recorder.RecordResponse(Client{"export", "b"}, target, &wire.Response{Result: &wire.Response_File{File: file}})
+				recorder.RecordResponse(Client{"export", "b"}, target,
+					&wire.Response{Result: &wire.Response_File{File: file}})
 			}
 		}
 	})
@@ -67,7 +68,8 @@ func BenchmarkRecordRead(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				if recorder.IsActive() {
-					recorder.RecordResponse(client, recorder.RecordRequest(client, requests[index%len(requests)]), response)
+					recorder.RecordResponse(client, recorder.RecordRequest(client, requests[index%len(requests)]),
+						response)
 				}
 			}
 		})

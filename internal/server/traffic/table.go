@@ -71,7 +71,8 @@ func (t table) add(rowKey key, increment counters) {
 }
 
 func (t table) dropLeastBusyRows() {
-	retained := slices.Concat(t.selectRows(compareByRequests, retainedRowCount), t.selectRows(compareByBytes, retainedRowCount))
+	retained := slices.Concat(t.selectRows(compareByRequests, retainedRowCount),
+		t.selectRows(compareByBytes, retainedRowCount))
 	clear(t)
 	for _, retainedRow := range retained {
 		t[retainedRow.key] = retainedRow

@@ -14,11 +14,13 @@ func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
 	for _, totalBytes := range []uint64{128 << 20, 256 << 20, 1 << 30, 4 << 30, 1 << 40} {
 		for _, compactionBytes := range []uint64{0, 30 << 20} {
 			space := disk.Space{TotalBytes: totalBytes, FreeBytes: compactionBytes, CompactionBytes: compactionBytes}
-			for space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE) == logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH {
+			for space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE) ==
+				logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH {
 				space.FreeBytes += stepBytes
 			}
 			space.FreeBytes -= allowanceBytes
-			require.Equal(t, logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE))
+			require.Equal(t, logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH,
+				space.ComputePressure(logwire.DiskPressure_DISK_PRESSURE_NONE))
 			for !space.MustWaitForFlush() {
 				space.UnflushedBytes += stepBytes
 			}
@@ -26,7 +28,8 @@ func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
 			// The flush copies the log. The oldest, the active and the prepared segment can each be almost unused.
 			requiredBytes := 2*logBytes + 3*space.MaxNextSegmentBytes() + space.MaxGarbageBytes()
 			keptBytes := min(compactionBytes, space.FreeBytes*3/4)
-			require.LessOrEqual(t, requiredBytes+keptBytes, space.FreeBytes, "totalBytes %d, compactionBytes %d", totalBytes, compactionBytes)
+			require.LessOrEqual(t, requiredBytes+keptBytes, space.FreeBytes, "totalBytes %d, compactionBytes %d",
+				totalBytes, compactionBytes)
 		}
 	}
 }

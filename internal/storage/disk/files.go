@@ -40,7 +40,8 @@ var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // IsFull reports whether err was caused by a full file system or an exhausted disk quota.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// IsResourceShortage reports whether err was caused by a lack of descriptors or kernel memory, which a retry may outlast.
+// IsResourceShortage reports whether err was caused by a lack of descriptors or kernel memory, which a retry may
+// outlast.
 func IsResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }

@@ -55,10 +55,10 @@ func (s Space) IsKnown() bool { return s.TotalBytes != unknownSpaceBytes }
 // ReserveBytes returns the size of the reserve.
 func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, MaxReserveBytes) }
 
-// getWorkingBytes returns the budget for what grows even while every request is refused. That is the reserve, or the free
-// space beyond CompactionBytes if that is less. In sixteenths: 5 for the unflushed and the unmeasured log, 5 for their flush,
-// 3 for the unused parts of log segments, and 2 for garbage. All of those return, so they may always use a quarter of the
-// free space: with less, renewals would wait for a flush after every few refused writes.
+// getWorkingBytes returns the budget for what grows even while every request is refused. That is the reserve, or the
+// free space beyond CompactionBytes if that is less. In sixteenths: 5 for the unflushed and the unmeasured log, 5 for
+// their flush, 3 for the unused parts of log segments, and 2 for garbage. All of those return, so they may always use a
+// quarter of the free space: with less, renewals would wait for a flush after every few refused writes.
 func (s Space) getWorkingBytes() uint64 {
 	return min(s.ReserveBytes(), max(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.FreeBytes/4, minWorkingBytes))
 }
@@ -66,8 +66,9 @@ func (s Space) getWorkingBytes() uint64 {
 // MaxGarbageBytes returns the garbage that the state may keep if NeedsCompaction is true.
 func (s Space) MaxGarbageBytes() uint64 { return s.getWorkingBytes() / 8 }
 
-// RewriteMarginBytes returns the free space that the rewrite of a partition leaves to the log. Below CompactionBytes the
-// log may grow by an eighth of the free space, and a larger margin would prevent the rewrites that deletions depend on.
+// RewriteMarginBytes returns the free space that the rewrite of a partition leaves to the log. Below CompactionBytes
+// the log may grow by an eighth of the free space, and a larger margin would prevent the rewrites that deletions depend
+// on.
 func (s Space) RewriteMarginBytes() uint64 {
 	return min(s.ReserveBytes()/8, max(s.FreeBytes/8, minWorkingBytes))
 }
@@ -125,11 +126,14 @@ func (s Space) ComputePressure(previous logwire.DiskPressure) logwire.DiskPressu
 	}
 	exhaustedBytes := min(max(s.ReserveBytes()/8, minWorkingBytes)+allowanceBytes, s.ReserveBytes()/2)
 	switch {
-	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions, the log and the allowances have their space.
+	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions, the log and the allowances
+	// have their space.
 	case s.FreeBytes < s.CompactionBytes+exhaustedBytes:
 		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
-	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
-	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), max(s.ReserveBytes()/4, exhaustedBytes), logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused
+	// writes.
+	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), max(s.ReserveBytes()/4, exhaustedBytes),
+		logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
 		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	case isBelow(s.getSpareBytes(), s.ReserveBytes(), logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
 		return logwire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES

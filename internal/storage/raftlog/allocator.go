@@ -176,7 +176,8 @@ func (a *allocator) prepareSegment(sequence uint64) (*openSegment, error) {
 	if err := disk.SyncDirectory(fs, a.directory.path); err != nil {
 		return nil, err
 	}
-	if prepared.file, err = fs.OpenReadWrite(a.directory.getPath(sequence), vfs.WriteCategoryUnspecified); err != nil {
+	prepared.file, err = fs.OpenReadWrite(a.directory.getPath(sequence), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
 	prepared.prefetchPages()

@@ -77,14 +77,16 @@ func (s *stateMachine) TruncateOrReset(t *rapid.T) {
 	current := s.getCurrent()
 	index := rapid.Uint64Range(current.baseIndex, current.getLastIndex()+1).Draw(t, "index")
 	if rapid.IntRange(0, 4).Draw(t, "kind") == 3 {
-		require.NoError(t, s.resetLog(rapid.SampledFrom([]uint64{index, 1<<32 - 2, 1<<53 - 2}).Draw(t, "resetIndex"), s.term))
+		require.NoError(t,
+			s.resetLog(rapid.SampledFrom([]uint64{index, 1<<32 - 2, 1<<53 - 2}).Draw(t, "resetIndex"), s.term))
 	} else {
 		require.NoError(t, s.truncateLog(index))
 	}
 }
 
 func (s *stateMachine) Restart(t *rapid.T) {
-	s.log = s.restart(s.log, rapid.SampledFrom([]int{0, 50, 90, 100}).Draw(t, "unsyncedPercent"), rapid.Uint64().Draw(t, "seed"))
+	s.log = s.restart(s.log, rapid.SampledFrom([]int{0, 50, 90, 100}).Draw(t, "unsyncedPercent"),
+		rapid.Uint64().Draw(t, "seed"))
 	actual, err := readModel(s.log)
 	require.NoError(t, err)
 	require.NoError(t, checkCandidates(actual, s.candidates))
@@ -184,13 +186,15 @@ func TestConcurrentReadsSeeOnlyWrittenEntries(t *testing.T) {
 						assert.NoError(t, err)
 					}
 					for i, entry := range entries {
-						assert.True(t, areEntriesEqual(newEntries(low+uint64(i), entry.GetTerm(), 2000), entries[i:i+1]))
+						assert.True(t,
+							areEntriesEqual(newEntries(low+uint64(i), entry.GetTerm(), 2000), entries[i:i+1]))
 						assert.LessOrEqual(t, entries[max(0, i-1)].GetTerm(), entry.GetTerm())
 					}
 				}
 			})
 			for term := uint64(1); term <= 500; term++ {
-				require.NoError(t, log.Append(nil, newEntries(max(log.LastIndex(), 3)-2, term, 2000, 2000, 2000, 2000, 2000)))
+				require.NoError(t,
+					log.Append(nil, newEntries(max(log.LastIndex(), 3)-2, term, 2000, 2000, 2000, 2000, 2000)))
 				require.NoError(t, log.Truncate(max(log.LastIndex(), 12)-12, 0))
 				require.NoError(t, log.Sync())
 				if term%50 == 0 {
@@ -234,7 +238,8 @@ func TestLargeLogSurvivesReopen(t *testing.T) {
 			require.NoError(t, err)
 			var expected model
 			for index := uint64(1); index <= 6000; index++ {
-				entries := newEntries(index, index, map[bool]int{false: 1000, true: defaultSegmentBytes + 1}[index == 5000])
+				entries := newEntries(index, index,
+					map[bool]int{false: 1000, true: defaultSegmentBytes + 1}[index == 5000])
 				expected.entries = append(expected.entries, entries...)
 				require.NoError(t, log.Append(nil, entries))
 			}

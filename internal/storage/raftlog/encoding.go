@@ -30,7 +30,8 @@ func appendRuns(buffer []byte, runs []termRun) []byte {
 }
 
 func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
-	return appendBytes(appendIntegers(buffer, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+	return appendBytes(appendIntegers(buffer, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType())),
+		entry.GetData())
 }
 
 // decoder reads what the append functions wrote. After invalid input it is empty and returns zeros.
@@ -94,7 +95,10 @@ type storedEntry struct {
 }
 
 func (d *decoder) readEntry() storedEntry {
-	return storedEntry{index: d.readInteger(), term: d.readInteger(), entryType: raftpb.EntryType(d.readInteger()), data: d.readBytes()}
+	return storedEntry{
+		index: d.readInteger(), term: d.readInteger(), entryType: raftpb.EntryType(d.readInteger()),
+		data: d.readBytes(),
+	}
 }
 
 func (e storedEntry) toProto() *raftpb.Entry {

@@ -35,7 +35,8 @@ func (l *extentList) addExtent(added extent) {
 func (l *extentList) addRecord(location extent, isOverwrite bool) {
 	if len(*l) > 0 && !isOverwrite {
 		last := &(*l)[len(*l)-1]
-		if length := location.offset + location.length - last.offset; last.sequence == location.sequence && length <= extentTargetBytes {
+		if length := location.offset + location.length - last.offset; last.sequence == location.sequence &&
+			length <= extentTargetBytes {
 			last.length = length
 			return
 		}

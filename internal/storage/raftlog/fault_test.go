@@ -57,7 +57,8 @@ func checkPowerLosses(t *testing.T, open opener, skipsSync func(path string) boo
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
 		for _, unsyncedPercent := range []int{0, 60, 100} {
-			crashes = append(crashes, crash{fs.CloneAfterPowerLoss(unsyncedPercent, uint64(len(crashes))), slices.Clone(k.candidates)})
+			crashes = append(crashes,
+				crash{fs.CloneAfterPowerLoss(unsyncedPercent, uint64(len(crashes))), slices.Clone(k.candidates)})
 		}
 	}
 	fs.SetHook(func(operation disktest.Operation) error {
@@ -93,8 +94,12 @@ func TestPowerLossAtEveryWriteKeepsSyncedEntries(t *testing.T) {
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
-	for suffix, open := range map[string]opener{segmentSuffix: OpenSegments, stagingName: OpenSegments, testPath: OpenSegments} {
-		require.Error(t, checkPowerLosses(t, open, func(path string) bool { return strings.HasSuffix(path, suffix) }), suffix)
+	for suffix, open := range map[string]opener{
+		segmentSuffix: OpenSegments, stagingName: OpenSegments, testPath: OpenSegments,
+	} {
+		require.Error(t, checkPowerLosses(t, open, func(path string) bool {
+			return strings.HasSuffix(path, suffix)
+		}), suffix)
 	}
 }
 
@@ -119,7 +124,10 @@ func TestFullDiskAtEveryWriteIsStickyAndRecoverable(t *testing.T) {
 					return
 				}
 				require.NotErrorIs(t, err, kv.ErrCorrupt)
-				for _, err := range []error{err, k.log.Append(hardState{}.toProto(), nil), k.log.Sync(), k.log.Reset(1, 1), k.log.Truncate(1, 0)} {
+				for _, err := range []error{
+					err, k.log.Append(hardState{}.toProto(), nil), k.log.Sync(), k.log.Reset(1, 1),
+					k.log.Truncate(1, 0),
+				} {
 					require.ErrorIs(t, err, syscall.ENOSPC, "limit %d", limit)
 				}
 				require.NoError(t, k.log.Close())

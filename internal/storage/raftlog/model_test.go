@@ -35,7 +35,8 @@ func (open opener) reopenLog(fs vfs.FS) (Log, error) {
 }
 
 func (open opener) createLog(t require.TestingT, fs vfs.FS) Log {
-	log, err := open(testPath, Options{FS: fs, SegmentBytes: testSegmentBytes, CacheBytes: testCacheBytes, Create: true})
+	log, err := open(testPath,
+		Options{FS: fs, SegmentBytes: testSegmentBytes, CacheBytes: testCacheBytes, Create: true})
 	require.NoError(t, err)
 	require.NoError(t, disk.SyncDirectory(fs, "/"))
 	return log
@@ -55,14 +56,16 @@ func newEntries(firstIndex, term uint64, sizes ...int) (entries []*raftpb.Entry)
 	for i, size := range sizes {
 		index, data := firstIndex+uint64(i), make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(term)}).Read(data)
-		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryType(index % 3).Enum(), Data: data})
+		entries = append(entries,
+			&raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryType(index % 3).Enum(), Data: data})
 	}
 	return entries
 }
 
 func areEntriesEqual(a, b []*raftpb.Entry) bool {
 	return slices.EqualFunc(a, b, func(a, b *raftpb.Entry) bool {
-		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.GetData(), b.GetData())
+		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() &&
+			bytes.Equal(a.GetData(), b.GetData())
 	})
 }
 
@@ -75,21 +78,27 @@ type model struct {
 }
 
 func readModel(log Log) (result model, err error) {
-	result = model{state: convertHardState(log.HardState()), voteMetadata: string(log.VoteMetadata()), baseIndex: log.FirstIndex() - 1}
-	if result.baseTerm, err = log.Term(result.baseIndex); err != nil {
+	result = model{
+		state: convertHardState(log.HardState()), voteMetadata: string(log.VoteMetadata()),
+		baseIndex: log.FirstIndex() - 1,
+	}
+	result.baseTerm, err = log.Term(result.baseIndex)
+	if err != nil {
 		return result, err
 	}
 	result.entries, err = log.Entries(log.FirstIndex(), log.LastIndex()+1, math.MaxUint64)
 	for _, entry := range result.entries {
 		if term, _ := log.Term(entry.GetIndex()); term != entry.GetTerm() {
-			return result, fmt.Errorf("Term(%d) is %d, but the entry has term %d", entry.GetIndex(), term, entry.GetTerm())
+			return result,
+				fmt.Errorf("Term(%d) is %d, but the entry has term %d", entry.GetIndex(), term, entry.GetTerm())
 		}
 	}
 	return result, err
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("{%+v, vote metadata %q, base %d in term %d, last %d}", m.state, m.voteMetadata, m.baseIndex, m.baseTerm, m.getLastIndex())
+	return fmt.Sprintf("{%+v, vote metadata %q, base %d in term %d, last %d}", m.state, m.voteMetadata, m.baseIndex,
+		m.baseTerm, m.getLastIndex())
 }
 
 func (m model) getLastIndex() uint64 { return m.baseIndex + uint64(len(m.entries)) }
@@ -146,7 +155,9 @@ func (k *tracker) runWrite(next model, isDurable bool, write func() error) error
 }
 
 func (k *tracker) appendEntries(state *raftpb.HardState, entries []*raftpb.Entry) error {
-	return k.runWrite(k.getCurrent().applyAppend(state, entries), false, func() error { return k.log.Append(state, entries) })
+	return k.runWrite(k.getCurrent().applyAppend(state, entries), false, func() error {
+		return k.log.Append(state, entries)
+	})
 }
 
 func (k *tracker) setVoteMetadata(metadata string) error {
@@ -158,7 +169,9 @@ func (k *tracker) setVoteMetadata(metadata string) error {
 func (k *tracker) syncLog() error { return k.runWrite(k.getCurrent(), true, k.log.Sync) }
 
 func (k *tracker) resetLog(index, term uint64) error {
-	next := model{state: k.getCurrent().state, voteMetadata: k.getCurrent().voteMetadata, baseIndex: index, baseTerm: term}
+	next := model{
+		state: k.getCurrent().state, voteMetadata: k.getCurrent().voteMetadata, baseIndex: index, baseTerm: term,
+	}
 	return k.runWrite(next, true, func() error { return k.log.Reset(index, term) })
 }
 

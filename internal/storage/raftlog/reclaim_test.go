@@ -38,7 +38,8 @@ func TestDropSegmentsKeepsUnappliedEntriesThroughAPowerLossAtEveryWrite(t *testi
 		completed, err := open.recoverModel(fs)
 		require.NoError(t, err)
 		fs.SetHook(nil)
-		require.GreaterOrEqual(t, completed.baseIndex+4, min(appliedIndex, 24), "at most two segments of applied entries remain")
+		require.GreaterOrEqual(t, completed.baseIndex+4, min(appliedIndex, 24),
+			"at most two segments of applied entries remain")
 		require.NotContains(t, strings.Join(disktest.ListFiles(t, fs, testPath), " "), droppedSuffix)
 
 		for _, result := range results {

@@ -92,7 +92,8 @@ func (s salt) parseRecord(data []byte, offset uint64) (parsed record, isValid bo
 		return record{}, false
 	}
 	size := recordHeaderBytes + uint64(binary.LittleEndian.Uint32(data[lengthOffset:]))
-	if size > uint64(len(data)) || binary.LittleEndian.Uint32(data[checksumOffset:]) != computeChecksum(data[:size], offset) {
+	if size > uint64(len(data)) ||
+		binary.LittleEndian.Uint32(data[checksumOffset:]) != computeChecksum(data[:size], offset) {
 		return record{}, false
 	}
 	return record{

@@ -29,7 +29,9 @@ func (d *decoder) readCheckpoint(kind recordKind, sequence uint64) (result check
 	result.oldestSequence = d.readInteger()
 	for d.hasData() {
 		result.previousExtents = append(result.previousExtents,
-			extent{firstIndex: d.readInteger(), sequence: sequence - 1, offset: d.readInteger(), length: d.readInteger()})
+			extent{
+				firstIndex: d.readInteger(), sequence: sequence - 1, offset: d.readInteger(), length: d.readInteger(),
+			})
 	}
 	return result
 }
@@ -153,7 +155,8 @@ func (d segmentDirectory) readCheckpoint(sequence uint64) (segment, checkpoint, 
 		if err != nil {
 			return segment{}, checkpoint{}, err
 		}
-		if parsed, isValid := found.salt.parseRecord(content[prologueBytes:], prologueBytes); isValid && parsed.kind.isCheckpoint() {
+		if parsed, isValid := found.salt.parseRecord(content[prologueBytes:], prologueBytes); isValid &&
+			parsed.kind.isCheckpoint() {
 			payload := decoder{data: parsed.payload}
 			if result := payload.readCheckpoint(parsed.kind, sequence); !payload.isInvalid {
 				return found, result, nil
@@ -249,7 +252,8 @@ func (b *segmentBackend) resumeWriting(tail, successor *replay) (err error) {
 	if err := disk.SyncDirectory(b.directory.fs, b.directory.path); err != nil {
 		return err
 	}
-	if b.active, err = b.directory.repairSegment(tail); err != nil {
+	b.active, err = b.directory.repairSegment(tail)
+	if err != nil {
 		return err
 	}
 	b.writtenBytes, b.syncedBytes = tail.validBytes, tail.validBytes

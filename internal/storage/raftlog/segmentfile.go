@@ -111,7 +111,8 @@ func (d segmentDirectory) readSegment(sequence, maxBytes uint64) (segment, []byt
 	}
 	payload := decoder{data: prologue.payload}
 	if version := payload.readInteger(); version != segmentFormatVersion {
-		return segment{}, nil, fmt.Errorf("%s has format version %d, this program reads %d", path, version, segmentFormatVersion)
+		return segment{}, nil,
+			fmt.Errorf("%s has format version %d, this program reads %d", path, version, segmentFormatVersion)
 	}
 	found := segment{sequence: payload.readInteger(), salt: salt(content), sizeBytes: payload.readInteger()}
 	if found.sequence != sequence || fileBytes < found.sizeBytes {

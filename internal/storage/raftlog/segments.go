@@ -108,7 +108,8 @@ func (b *segmentBackend) writeRecord(encoded []byte) error {
 }
 
 func (b *segmentBackend) appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error {
-	if b.unwrittenState = nil; len(entries) == 0 {
+	b.unwrittenState = nil
+	if len(entries) == 0 {
 		b.unwrittenState = new(next.hardState)
 		return nil
 	}
@@ -129,7 +130,8 @@ func (b *segmentBackend) appendEntries(next *summary, entries []*raftpb.Entry, i
 
 func (b *segmentBackend) writeHardState() error {
 	state := b.unwrittenState
-	if b.unwrittenState = nil; state == nil {
+	b.unwrittenState = nil
+	if state == nil {
 		return nil
 	}
 	return b.writeRecord(appendHardState(startRecord(b.buffer, kindAppend), *state))

@@ -23,7 +23,8 @@ func writeSegments(t *testing.T) (fs *disktest.FS, expected model, usedPaths []s
 	k := newTracker(segmentOpener.createLog(t, fs), model{})
 	backend := k.log.(*diskLog).backend.(*segmentBackend)
 	for index := uint64(1); backend.active.sequence < 3 || backend.writtenBytes < 4000; index++ {
-		require.NoError(t, errors.Join(k.appendEntries(hardState{term: index}.toProto(), newEntries(index, index, 1500)), k.syncLog()))
+		require.NoError(t,
+			errors.Join(k.appendEntries(hardState{term: index}.toProto(), newEntries(index, index, 1500)), k.syncLog()))
 	}
 	require.NoError(t, k.log.Close())
 	for _, used := range backend.segments {
@@ -39,7 +40,10 @@ func TestBitFlipIsCorruptionOrHarmless(t *testing.T) {
 		content := disktest.ReadFile(t, fs, path)
 		// Each record gets flips in every field of its header, and in its payload.
 		for recordOffset := range salt(content).findHeaders(content, 0) {
-			for _, fieldOffset := range []int{0, checksumOffset, lengthOffset, lengthOffset + 3, syncedBytesOffset, kindOffset, recordHeaderBytes, 1000} {
+			for _, fieldOffset := range []int{
+				0, checksumOffset, lengthOffset, lengthOffset + 3, syncedBytesOffset, kindOffset, recordHeaderBytes,
+				1000,
+			} {
 				offset := min(int(recordOffset)+fieldOffset, len(content)-1)
 				damaged := fs.CloneAfterPowerLoss(100, 0)
 				disktest.FlipBit(t, damaged, path, offset)
@@ -48,7 +52,8 @@ func TestBitFlipIsCorruptionOrHarmless(t *testing.T) {
 					detectedCount++
 					continue
 				}
-				require.NoError(t, errors.Join(err, checkCandidates(actual, []model{expected})), "%s, offset %d", path, offset)
+				require.NoError(t, errors.Join(err, checkCandidates(actual, []model{expected})), "%s, offset %d", path,
+					offset)
 			}
 		}
 	}
@@ -66,8 +71,10 @@ func TestMissingShortenedOrMisplacedSegmentIsCorrupt(t *testing.T) {
 					require.NoError(t, fs.Remove(later))
 				}
 			},
-			"empty":     func(fs *disktest.FS) { disktest.WriteFile(t, fs, path, nil) },
-			"shortened": func(fs *disktest.FS) { disktest.WriteFile(t, fs, path, disktest.ReadFile(t, fs, path)[:2000]) },
+			"empty": func(fs *disktest.FS) { disktest.WriteFile(t, fs, path, nil) },
+			"shortened": func(fs *disktest.FS) {
+				disktest.WriteFile(t, fs, path, disktest.ReadFile(t, fs, path)[:2000])
+			},
 			"misplaced": func(fs *disktest.FS) {
 				disktest.WriteFile(t, fs, path, disktest.ReadFile(t, fs, usedPaths[(i+1)%len(usedPaths)]))
 			},

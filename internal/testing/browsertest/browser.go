@@ -47,8 +47,10 @@ func startWithOptions(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(celltest.FindProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
-		chromedp.WSURLReadTimeout(actionTimeout), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("host-resolver-rules", "MAP "+LoopbackAlias+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
+		chromedp.WSURLReadTimeout(actionTimeout), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("host-resolver-rules",
+			"MAP "+LoopbackAlias+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
 	for startCount := 1; ; startCount++ {
 		ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), append(options, extraOptions...)...)
 		t.Cleanup(stopProcess)
@@ -82,7 +84,8 @@ func (b *Browser) Navigate(pageURL string) {
 // Evaluate returns the awaited value of a JavaScript expression, as a string.
 func (b *Browser) Evaluate(expression string) string {
 	b.t.Helper()
-	return runAction(b, chromedp.Evaluate[string]("(async () => String(await ("+expression+")))()", chromedp.EvalAwaitPromise))
+	return runAction(b,
+		chromedp.Evaluate[string]("(async () => String(await ("+expression+")))()", chromedp.EvalAwaitPromise))
 }
 
 // SendKeys types keys into the element that the CSS selector matches.

@@ -29,7 +29,8 @@ func CompleteChange(t testing.TB, change func(ctx context.Context, mayHaveComple
 	})
 }
 
-// TransferPrimary returns the first list of members in which name is the primary. It repeats a transfer that an election has undone.
+// TransferPrimary returns the first list of members in which name is the primary. It repeats a transfer that an
+// election has undone.
 func TransferPrimary(t testing.TB, operator *client.Client, name string) (members client.ReplicaStatus) {
 	t.Helper()
 	WaitUntil(t, func() (err error) {

@@ -30,7 +30,8 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	directories, err := runGo("-C", root, "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage)
+	directories, err := runGo("-C", root, "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}",
+		mainPackage)
 	if err != nil {
 		return "", err
 	}

@@ -66,7 +66,9 @@ func (l *Load) runWriter(writer *client.Client, lock *client.Lock, contentBytes 
 	return nil
 }
 
-func updateFile(ctx context.Context, writer *client.Client, lock *client.Lock, content []byte, condition client.WriteOption) (client.Revision, error) {
+func updateFile(
+	ctx context.Context, writer *client.Client, lock *client.Lock, content []byte, condition client.WriteOption,
+) (client.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	written, err := writer.Put(ctx, lock.Path(), content, condition, client.FencedBy(lock))
@@ -78,7 +80,8 @@ func updateFile(ctx context.Context, writer *client.Client, lock *client.Lock, c
 		return 0, fmt.Errorf("read %s: %w", lock.Path(), err)
 	}
 	if file.ModifyRevision != written.ModifyRevision || !bytes.Equal(file.Content, content) {
-		return 0, fmt.Errorf("read %s: revision %d differs from the write at revision %d", lock.Path(), file.ModifyRevision, written.ModifyRevision)
+		return 0, fmt.Errorf("read %s: revision %d differs from the write at revision %d", lock.Path(),
+			file.ModifyRevision, written.ModifyRevision)
 	}
 	return written.ModifyRevision, nil
 }

@@ -19,7 +19,8 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
-var isFullSize = flag.Bool("full-size", false, "use production sizes and permit no election under overload, which requires an idle machine")
+var isFullSize = flag.Bool("full-size", false,
+	"use production sizes and permit no election under overload, which requires an idle machine")
 
 // SelectSize returns full with the flag -full-size, and otherwise reduced.
 func SelectSize[T any](reduced, full T) T {
@@ -83,7 +84,8 @@ func RunCommand(t testing.TB, cell *Cell, arguments ...string) (string, error) {
 	command := exec.CommandContext(NewContext(t), GetBinary(t), arguments...)
 	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
 	if files := cell.OperatorFiles; cell.Authority != nil {
-		command.Env = append(command.Env, "LOCKCELL_TLS_CA="+files.CA, "LOCKCELL_TLS_CERT="+files.Certificate, "LOCKCELL_TLS_KEY="+files.Key)
+		command.Env = append(command.Env, "LOCKCELL_TLS_CA="+files.CA, "LOCKCELL_TLS_CERT="+files.Certificate,
+			"LOCKCELL_TLS_KEY="+files.Key)
 	}
 	startedAt := time.Now()
 	output, err := command.CombinedOutput()

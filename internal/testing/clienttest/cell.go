@@ -209,7 +209,8 @@ const gatewayNonce = 1
 func (c *Cell) apply(body *logwire.Entry) state.Output {
 	machine := c.getMachine()
 	body.TimeUnixUs = time.Now().UnixMicro()
-	output, err := machine.Apply([]state.Entry{{Index: machine.Position().Index + 1, Term: 1, Body: body}}, gatewayNonce)
+	output, err := machine.Apply([]state.Entry{{Index: machine.Position().Index + 1, Term: 1, Body: body}},
+		gatewayNonce)
 	assert.NoError(c.t, err)
 	for _, service := range c.services {
 		service.Post(func(core *gateway.Gateway) { core.Publish(&output, false) })
@@ -229,7 +230,9 @@ func (c *Cell) execute(request *wire.Request) *wire.Response {
 	if request.Class() != wire.ClassMutation {
 		return c.getMachine().Read(request, nil)
 	}
-	batch := &logwire.CommandBatch{GatewayNonce: gatewayNonce, Commands: []*logwire.Command{{Token: 1, Request: request}}}
+	batch := &logwire.CommandBatch{
+		GatewayNonce: gatewayNonce, Commands: []*logwire.Command{{Token: 1, Request: request}},
+	}
 	output := c.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
 	for len(output.Results) == 0 && output.Position.HasDueWork {
 		output = c.apply(&logwire.Entry{})

@@ -9,7 +9,8 @@ import (
 func (c *Cell) assignShards(shardPlanner *planner.Planner) {
 	for requests := shardPlanner.Plan(c.getMachine()); len(requests) > 0; requests = shardPlanner.Plan(c.getMachine()) {
 		for _, request := range requests {
-			c.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}})
+			c.apply(
+				&logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}})
 		}
 	}
 }

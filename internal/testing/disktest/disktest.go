@@ -100,7 +100,9 @@ func (fs *FS) runHook(operation Operation) error {
 // CloneAfterPowerLoss returns what a power loss at this moment leaves: the synced data, and each
 // unsynced block and directory entry with a probability of unsyncedPercent.
 func (fs *FS) CloneAfterPowerLoss(unsyncedPercent int, seed uint64) *FS {
-	return wrapMemory(fs.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
+	return wrapMemory(fs.memory.CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0)),
+	}))
 }
 
 // Create implements vfs.FS.

@@ -42,7 +42,8 @@ func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 		// The next command may print $?.
 		fmt.Fprintf(&script, "%s\nlast_status=$?; printf '%s'; (exit $last_status)\n", example.command, outputSeparator)
 	}
-	shell := exec.CommandContext(celltest.NewContext(t), celltest.FindProgram(t, "bash"), "-c", script.String()+"exit 0")
+	shell := exec.CommandContext(celltest.NewContext(t), celltest.FindProgram(t, "bash"), "-c",
+		script.String()+"exit 0")
 	shell.Dir, shell.WaitDelay = t.TempDir(), time.Second
 	shell.Env = append(os.Environ(),
 		"PATH="+filepath.Dir(celltest.GetBinary(t))+":"+os.Getenv("PATH"),
@@ -54,7 +55,8 @@ func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 	actualOutputs := strings.Split(string(output), outputSeparator)
 	require.Len(t, actualOutputs, len(examples)+1)
 	for index, example := range examples {
-		assert.Regexp(t, buildPattern(example.expectedOutput), normalizeOutput(actualOutputs[index]), "$ %s", example.command)
+		assert.Regexp(t, buildPattern(example.expectedOutput), normalizeOutput(actualOutputs[index]), "$ %s",
+			example.command)
 	}
 }
 
@@ -103,5 +105,6 @@ func normalizeOutput(output string) string {
 }
 
 func buildPattern(expectedOutput string) string {
-	return "^" + strings.ReplaceAll(regexp.QuoteMeta(normalizeOutput(expectedOutput)), regexp.QuoteMeta("..."), ".*") + "$"
+	return "^" + strings.ReplaceAll(regexp.QuoteMeta(normalizeOutput(expectedOutput)), regexp.QuoteMeta("..."), ".*") +
+		"$"
 }

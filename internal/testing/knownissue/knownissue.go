@@ -3,12 +3,13 @@ package knownissue
 
 import "testing"
 
-// ExpectFailure takes the result of a check of the promise that the bug issueID breaks. It fails the test if the promise
-// holds, so that the list stays true. The test's setup must fail in the ordinary way.
+// ExpectFailure takes the result of a check of the promise that the bug issueID breaks. It fails the test if the
+// promise holds, so that the list stays true. The test's setup must fail in the ordinary way.
 func ExpectFailure(t testing.TB, issueID string, isPromiseKept bool) {
 	t.Helper()
 	if isPromiseKept {
-		t.Errorf("%s no longer shows: make this an ordinary test, and remove the bug from the README's known issues", issueID)
+		t.Errorf("%s no longer shows: make this an ordinary test, and remove the bug from the README's known issues",
+			issueID)
 	} else {
 		t.Logf("expected failure: %s", issueID)
 	}

@@ -20,7 +20,10 @@ func (n *Network) Listen(_ context.Context, address string) (net.Listener, error
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{network: n, address: net.TCPAddrFromAddrPort(parsed), accepted: make(chan net.Conn), closed: make(chan struct{})}
+	l := &listener{
+		network: n, address: net.TCPAddrFromAddrPort(parsed), accepted: make(chan net.Conn),
+		closed: make(chan struct{}),
+	}
 	if _, isInUse := n.listenerByAddress.LoadOrStore(l.address.String(), l); isInUse {
 		return nil, &net.OpError{Op: "listen", Addr: l.address, Err: syscall.EADDRINUSE}
 	}

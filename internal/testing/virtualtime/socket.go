@@ -58,7 +58,8 @@ func (s *stream) setDeadline(end *streamEnd, deadline time.Time) {
 		if end.timer != nil {
 			end.timer.Stop()
 		}
-		if end.deadline = deadline; time.Until(deadline) > 0 {
+		end.deadline = deadline
+		if time.Until(deadline) > 0 {
 			end.timer = time.AfterFunc(time.Until(deadline), func() { s.updateState(func() {}) })
 		}
 	})

@@ -66,7 +66,8 @@ func startWorker(t *testing.T, config workerConfig) (worker workerProcess) {
 func scrapeMetrics(t *testing.T, cell *celltest.Cell, member *localcell.Replica) map[string]float64 {
 	t.Helper()
 	metrics := map[string]float64{}
-	for _, match := range regexp.MustCompile(`(?m)^(\w+) (\S+)$`).FindAllStringSubmatch(cell.FetchPage(member, "/metrics"), -1) {
+	page := cell.FetchPage(member, "/metrics")
+	for _, match := range regexp.MustCompile(`(?m)^(\w+) (\S+)$`).FindAllStringSubmatch(page, -1) {
 		var err error
 		metrics[match[1]], err = strconv.ParseFloat(match[2], 64)
 		require.NoError(t, err)
@@ -75,7 +76,9 @@ func scrapeMetrics(t *testing.T, cell *celltest.Cell, member *localcell.Replica)
 }
 
 // requireServedClients requires that every client has its connections, its session and its lock.
-func requireServedClients(t *testing.T, phase, killedEndpoint string, cell *celltest.Cell, workers []workerProcess, clientCount int) {
+func requireServedClients(
+	t *testing.T, phase, killedEndpoint string, cell *celltest.Cell, workers []workerProcess, clientCount int,
+) {
 	t.Helper()
 	startedAt := time.Now()
 	for _, worker := range workers {
@@ -91,8 +94,8 @@ func requireServedClients(t *testing.T, phase, killedEndpoint string, cell *cell
 	t.Logf("%d connections %s; the check took %v", connectionCount, phase, time.Since(startedAt).Round(time.Second))
 }
 
-// waitForMembers waits until the running members are ready, and report the sessions and connections of clientCount clients.
-// It reads their metrics, because a member at its connection limit refuses a status connection.
+// waitForMembers waits until the running members are ready, and report the sessions and connections of clientCount
+// clients. It reads their metrics, because a member at its connection limit refuses a status connection.
 func waitForMembers(t *testing.T, cell *celltest.Cell, clientCount int) (connectionCount int) {
 	t.Helper()
 	var report string
@@ -104,11 +107,13 @@ func waitForMembers(t *testing.T, cell *celltest.Cell, clientCount int) (connect
 			}
 			metrics := scrapeMetrics(t, cell, member)
 			if metrics["lockcell_ready"] != 1 || int(metrics["lockcell_sessions"]) != clientCount {
-				return fmt.Errorf("%s reports ready=%v and %v sessions, expected %d", member.Name, metrics["lockcell_ready"], metrics["lockcell_sessions"], clientCount)
+				return fmt.Errorf("%s reports ready=%v and %v sessions, expected %d", member.Name,
+					metrics["lockcell_ready"], metrics["lockcell_sessions"], clientCount)
 			}
 			connectionCount += int(metrics["lockcell_connections"])
-			report += fmt.Sprintf("\n%s: term %.0f, %.0f connections, %.0f refused, %.0f MB resident", member.Name, metrics["lockcell_term"],
-				metrics["lockcell_connections"], metrics["lockcell_refused_connections_total"], metrics["process_resident_memory_bytes"]/1e6)
+			report += fmt.Sprintf("\n%s: term %.0f, %.0f connections, %.0f refused, %.0f MB resident", member.Name,
+				metrics["lockcell_term"], metrics["lockcell_connections"],
+				metrics["lockcell_refused_connections_total"], metrics["process_resident_memory_bytes"]/1e6)
 		}
 		if expected := connectionsPerClient * clientCount; connectionCount < expected {
 			return fmt.Errorf("%d connections are open, expected at least %d:%s", connectionCount, expected, report)
@@ -124,7 +129,8 @@ func waitForPrimary(t *testing.T, cell *celltest.Cell) (primary *localcell.Repli
 	t.Helper()
 	celltest.WaitUntil(t, func() error {
 		for _, primary = range cell.Replicas {
-			if metrics := scrapeMetrics(t, cell, primary); metrics["lockcell_is_primary"] == 1 && metrics["lockcell_ready"] == 1 {
+			if metrics := scrapeMetrics(t, cell, primary); metrics["lockcell_is_primary"] == 1 &&
+				metrics["lockcell_ready"] == 1 {
 				return nil
 			}
 		}
@@ -138,7 +144,8 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	clientCount := workerCount * clientsPerWorker
 	// The full size is the default under a descriptor limit of 20,000. The voters alone cannot hold all connections.
 	limitFlag := fmt.Sprint("--max-connections=", celltest.SelectSize(78, 18_000))
-	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: voterCount, TLS: true, Arguments: []string{limitFlag}})
+	cell := celltest.StartProcesses(t,
+		celltest.Options{ReplicaCount: voterCount, TLS: true, Arguments: []string{limitFlag}})
 	for range gatewayOnlyCount {
 		member, err := cell.AddReplica(celltest.NewContext(t))
 		require.NoError(t, err)
@@ -147,7 +154,9 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	cell.WaitUntilHealthy()
 	celltest.RequireCommand(t, cell, "acl", "set", "/workers", "worker", "read,write,lock")
 
-	config := workerConfig{ClientCount: clientsPerWorker, Endpoints: cell.Endpoints(), TLS: cell.Authority.Issue("worker", pki.RoleClient)}
+	config := workerConfig{
+		ClientCount: clientsPerWorker, Endpoints: cell.Endpoints(), TLS: cell.Authority.Issue("worker", pki.RoleClient),
+	}
 	workers := make([]workerProcess, workerCount)
 	for index := range workers {
 		config.Directory = fmt.Sprint("/workers/", index)

@@ -60,7 +60,8 @@ func (h *lockHolder) acquireLock(ctx context.Context, config client.Config) (err
 	for _, endpoint := range config.Endpoints {
 		h.connectionCounts[endpoint] = new(atomic.Int32)
 	}
-	if h.cell, err = client.New(ctx, config); err != nil {
+	h.cell, err = client.New(ctx, config)
+	if err != nil {
 		return err
 	}
 	session, err := h.cell.NewSession(ctx)
@@ -73,7 +74,8 @@ func (h *lockHolder) acquireLock(ctx context.Context, config client.Config) (err
 
 // checkRequests writes content under the original sequencer and reads it back.
 func (h *lockHolder) checkRequests(ctx context.Context, content string) error {
-	if _, err := h.cell.Put(ctx, h.path, []byte(content), client.FencedBy(h.lock), client.InSession(h.lock.Session())); err != nil {
+	if _, err := h.cell.Put(ctx, h.path, []byte(content), client.FencedBy(h.lock),
+		client.InSession(h.lock.Session())); err != nil {
 		return err
 	}
 	file, err := h.cell.Get(ctx, h.path)
@@ -142,10 +144,14 @@ func runWorker(encodedConfig string) error {
 }
 
 func checkHolders(holders []lockHolder, content, killedEndpoint string) error {
-	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error { return h.waitForConnections(ctx, killedEndpoint) }); err != nil {
+	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error {
+		return h.waitForConnections(ctx, killedEndpoint)
+	}); err != nil {
 		return err
 	}
-	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error { return h.checkRequests(ctx, content) }); err != nil {
+	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error {
+		return h.checkRequests(ctx, content)
+	}); err != nil {
 		return err
 	}
 	unsafeCount := 0

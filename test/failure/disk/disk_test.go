@@ -64,7 +64,8 @@ func TestPrimaryWithBlockedSyncIsReplacedAndNoSessionExpires(t *testing.T) {
 	load := celltest.StartLoad(t, cell.Endpoints(), contentBytes)
 	var locks []*client.Lock
 	for index := range celltest.SelectSize(20, 100) {
-		locks = append(locks, celltest.AcquireLock(t, celltest.ConnectClient(t, cell.Endpoints()...), fmt.Sprint("/locks/", index)))
+		locks = append(locks,
+			celltest.AcquireLock(t, celltest.ConnectClient(t, cell.Endpoints()...), fmt.Sprint("/locks/", index)))
 	}
 
 	stalled, _ := cell.WaitUntilHealthy()

@@ -28,7 +28,8 @@ func TestRemoveCommandWorksOnExhaustedDisksWithoutAnyAllowance(t *testing.T) {
 	cell.waitForCondition(cell.Replicas[0], "other requests that need space")
 	for number, statusCode := 0, 0; statusCode != http.StatusTooManyRequests; number++ {
 		require.Less(t, number, fileCount-1)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, fmt.Sprint("http://", cell.Replicas[0].HTTPAddress, "/v1/files/small/", number), http.NoBody)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete,
+			fmt.Sprint("http://", cell.Replicas[0].HTTPAddress, "/v1/files/small/", number), http.NoBody)
 		require.NoError(t, err)
 		request.Header.Set("Idempotency-Key", fmt.Sprintf("%0250d", number))
 		response, err := http.DefaultClient.Do(request)

@@ -70,7 +70,8 @@ func (c *smallCell) writeFiles(writeCount, fileCount int64) int64 {
 		writers.Go(func() {
 			for number := next.Add(1); number <= writeCount && !c.t.Failed(); number = next.Add(1) {
 				index := number % fileCount
-				if _, err := c.user.Put(celltest.NewContext(c.t), fmt.Sprintf("/files/%d/%d", index%4, index), largeContent); err != nil {
+				if _, err := c.user.Put(celltest.NewContext(c.t), fmt.Sprintf("/files/%d/%d", index%4, index),
+					largeContent); err != nil {
 					assert.ErrorContains(c.t, err, refusalText)
 					refusedCount.Add(1)
 				}
@@ -117,7 +118,8 @@ func (c *smallCell) occupySpace(replica *servertest.Replica, freeBytes uint64) (
 	require.NoError(c.t, err)
 	usage, err := disk.fs.GetDiskUsage(disk.path)
 	require.NoError(c.t, err)
-	if _, err = file.Write(make([]byte, usage.AvailBytes-min(freeBytes, usage.AvailBytes))); !errors.Is(err, syscall.ENOSPC) {
+	_, err = file.Write(make([]byte, usage.AvailBytes-min(freeBytes, usage.AvailBytes)))
+	if !errors.Is(err, syscall.ENOSPC) {
 		require.NoError(c.t, err)
 	}
 	require.NoError(c.t, file.Close())
@@ -156,7 +158,8 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		fileCount := 0
 		for _, replica := range cell.Replicas {
 			writer := celltest.ConnectClient(t, replica.ClientAddress)
-			for err = nil; err == nil || errors.Is(err, client.ErrOutcomeUnknown) && strings.Contains(err.Error(), refusalText); fileCount++ {
+			for err = nil; err == nil ||
+				errors.Is(err, client.ErrOutcomeUnknown) && strings.Contains(err.Error(), refusalText); fileCount++ {
 				_, err = writer.Put(celltest.NewContext(t), fmt.Sprint("/more/", fileCount), largeContent)
 			}
 			require.ErrorIs(t, err, client.ErrQuotaExceeded)
@@ -176,7 +179,9 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		cell.removeDirectory("/more")
 		cell.WaitUntilHealthy()
 		for _, replica := range cell.Replicas {
-			waitForMetric(t, replica.HTTPAddress, "lockcell_disk_free_bytes", func(value float64) bool { return value > float64(getDiskBytes()/2) })
+			waitForMetric(t, replica.HTTPAddress, "lockcell_disk_free_bytes", func(value float64) bool {
+				return value > float64(getDiskBytes()/2)
+			})
 		}
 		cell.requireNotLogged("setting the data aside")
 	})
@@ -278,7 +283,8 @@ func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 		require.ErrorContains(t, err, refusalText)
 		lock := celltest.AcquireLock(t, cell.user, "/lock")
 
-		removals = append(removals, cell.occupySpace(primary, reserveBytes/8), cell.occupySpace(backups[0], reserveBytes/8))
+		removals = append(removals, cell.occupySpace(primary, reserveBytes/8),
+			cell.occupySpace(backups[0], reserveBytes/8))
 		cell.waitForCondition(backups[1], "acquires")
 		session, err := cell.user.NewSession(celltest.NewContext(t))
 		require.NoError(t, err)
@@ -290,7 +296,9 @@ func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 			removals = append(removals, cell.occupySpace(replica, 0))
 		}
 		for _, replica := range cell.Replicas[:2] {
-			waitForMetric(t, replica.HTTPAddress, "lockcell_disk_free_bytes", func(value float64) bool { return value < float64(reserveBytes/8) })
+			waitForMetric(t, replica.HTTPAddress, "lockcell_disk_free_bytes", func(value float64) bool {
+				return value < float64(reserveBytes/8)
+			})
 		}
 		celltest.WaitUntil(t, func() error {
 			if !strings.Contains(primary.ReadLog()+backups[0].ReadLog()+backups[1].ReadLog(), syscall.ENOSPC.Error()) {

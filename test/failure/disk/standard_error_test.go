@@ -42,7 +42,8 @@ func newServeCommand(t *testing.T, dataDirectory string) (*exec.Cmd, localcell.A
 	require.NoError(t, err)
 	binary := celltest.GetBinary(t)
 	command := exec.CommandContext(celltest.NewContext(t), binary, "serve", "--name", "a", "--data-dir", dataDirectory,
-		"--peers", "a="+addresses.PeerAddress, "--listen-client", addresses.ClientAddress, "--listen-http", addresses.HTTPAddress)
+		"--peers", "a="+addresses.PeerAddress,
+		"--listen-client", addresses.ClientAddress, "--listen-http", addresses.HTTPAddress)
 	return command, addresses
 }
 

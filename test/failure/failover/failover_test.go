@@ -47,7 +47,8 @@ func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
 	}
 	grantedAt := <-grantTimes
 	t.Logf("the lock moved %v after the crash, with a lease of %v", grantedAt.Sub(crashedAt), lease)
-	require.True(t, grantedAt.After(validUntil), "the lock moved %v before the holder's deadline", validUntil.Sub(grantedAt))
+	require.True(t, grantedAt.After(validUntil), "the lock moved %v before the holder's deadline",
+		validUntil.Sub(grantedAt))
 	require.NoError(t, waiter.Err())
 	load.Stop()
 }
@@ -64,7 +65,8 @@ func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
 	t.Helper()
 	load := celltest.StartLoad(t, cell.Endpoints(), 100)
 	zombie := cell.WaitForPrimary()
-	pinned, err := client.New(celltest.NewContext(t), client.Config{PinnedEndpoint: zombie.ClientAddress, DisableHedging: true})
+	pinned, err := client.New(celltest.NewContext(t),
+		client.Config{PinnedEndpoint: zombie.ClientAddress, DisableHedging: true})
 	require.NoError(t, err)
 	defer pinned.Abort()
 	session, err := pinned.NewSession(celltest.NewContext(t), client.WithLease(time.Minute))
@@ -106,7 +108,8 @@ func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 		target := cell.Replicas[random.IntN(len(cell.Replicas))]
 		celltest.KillReplicas(t, target)
 		path := fmt.Sprint("/files/", index)
-		_, err := writer.Put(celltest.NewContext(t), path, []byte(path), client.IfAbsent(), client.WithRequestID(fmt.Sprint("request-", index)))
+		_, err := writer.Put(celltest.NewContext(t), path, []byte(path), client.IfAbsent(),
+			client.WithRequestID(fmt.Sprint("request-", index)))
 		require.NoError(t, err)
 		celltest.StartReplicas(t, target)
 		// The next kill does not wait for this recovery, and can interrupt it.
@@ -117,7 +120,9 @@ func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 	cell.WaitUntilHealthy()
 	for _, replica := range cell.Replicas {
 		require.NoError(t, replica.Terminate())
-		replica.Arguments = slices.DeleteFunc(replica.Arguments, func(argument string) bool { return argument == retentionFlag })
+		replica.Arguments = slices.DeleteFunc(replica.Arguments, func(argument string) bool {
+			return argument == retentionFlag
+		})
 	}
 	celltest.StartReplicas(t, cell.Replicas...)
 	servertest.RequireEqualStates(t, cell, 5)

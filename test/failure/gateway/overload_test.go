@@ -45,8 +45,9 @@ func (w rawWatches) sendWatch(t *testing.T, tag uint64) {
 func (w rawWatches) receiveResponse(t *testing.T) *wire.Response {
 	t.Helper()
 	response := w.rawConnection.receiveResponse(t)
-	for ; strings.Contains(response.GetError().GetMessage(), outageText); response = w.rawConnection.receiveResponse(t) {
+	for strings.Contains(response.GetError().GetMessage(), outageText) {
 		w.sendWatch(t, response.Tag)
+		response = w.rawConnection.receiveResponse(t)
 	}
 	if batch := response.GetWatch(); batch != nil {
 		w.cursorByTag[response.Tag] = batch.Cursor
@@ -69,7 +70,8 @@ func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
 	var expected []client.Revision
 	for round, firstCursor := 1, watcher.Cursor(); !isCompacted(t, c, firstCursor+fileCount/10); round++ {
 		require.Less(t, round, maxRoundCount, "the history was not compacted")
-		require.NoError(t, stalled.Send(&wire.Request{Tag: watchCount + 1, Operation: &wire.Request_Ping{Ping: &wire.Ping{}}}))
+		require.NoError(t,
+			stalled.Send(&wire.Request{Tag: watchCount + 1, Operation: &wire.Request_Ping{Ping: &wire.Ping{}}}))
 		createFiles(t, c, "/data/"+strings.Repeat(strings.Repeat("x", 199)+"/", 5), fileCount)
 		for len(expected) < round*fileCount {
 			events, err := watcher.Next(celltest.NewContext(t))
@@ -102,7 +104,8 @@ func isCompacted(t *testing.T, c *client.Client, revision client.Revision) bool 
 	t.Helper()
 	status, err := c.GetStatus(celltest.NewContext(t))
 	require.NoError(t, err)
-	watcher, err := c.Watch(celltest.NewContext(t), "/absent", client.WatchOptions{AfterRevision: min(revision, status.Revision)})
+	watcher, err := c.Watch(celltest.NewContext(t), "/absent",
+		client.WatchOptions{AfterRevision: min(revision, status.Revision)})
 	if errors.Is(err, client.ErrHistoryCompacted) {
 		return true
 	}
@@ -162,7 +165,8 @@ func TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded(t *testing.T) {
 			}
 		}
 	}
-	partialFrame := append(binary.BigEndian.AppendUint32(nil, wire.MaxClientFrameBytes), make([]byte, wire.MaxClientFrameBytes-1)...)
+	partialFrame := append(binary.BigEndian.AppendUint32(nil, wire.MaxClientFrameBytes),
+		make([]byte, wire.MaxClientFrameBytes-1)...)
 	for range maxResidentBytes / wire.MaxClientFrameBytes {
 		_, _ = connectRaw(t, gateway).socket.Write(partialFrame)
 	}
@@ -178,7 +182,9 @@ func TestReplicaAtItsDescriptorLimitKeepsItsPeersAndFiles(t *testing.T) {
 	cell := celltest.Start(t, celltest.Options{InjectsFaults: true})
 	limited := cell.WaitForBackups()[0]
 	require.NoError(t, limited.Kill())
-	limited.Arguments = append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, descriptorLimit), limited.Executable}, limited.Arguments...)
+	limited.Arguments = append([]string{
+		"-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, descriptorLimit), limited.Executable,
+	}, limited.Arguments...)
 	limited.Executable = "/bin/sh"
 	require.NoError(t, limited.Start())
 	cell.WaitUntilHealthy()
@@ -194,7 +200,9 @@ func TestReplicaAtItsDescriptorLimitKeepsItsPeersAndFiles(t *testing.T) {
 	require.ErrorContains(t, refusals[0], "limit of 256 connections")
 
 	// The only majority is now the limited replica and a peer to which it needs new connections.
-	others := slices.DeleteFunc(slices.Clone(cell.Replicas), func(replica *localcell.Replica) bool { return replica == limited })
+	others := slices.DeleteFunc(slices.Clone(cell.Replicas), func(replica *localcell.Replica) bool {
+		return replica == limited
+	})
 	require.NoError(t, errors.Join(others[0].Kill(), others[0].Start()))
 	cell.WaitUntilHealthy()
 	require.NoError(t, others[1].Kill())

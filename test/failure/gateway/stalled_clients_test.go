@@ -23,7 +23,9 @@ func TestClientsThatStopReadingCauseNoElection(t *testing.T) {
 		expectedTerm, writer := primary.GetTerm(), cell.NewClient(primary.ClientAddress)
 		celltest.PutFile(t, writer, "/large", string(make([]byte, wire.MaxFileSizeBytes)))
 		createFiles(t, writer, "/data/", wire.MaxPageSize)
-		load := celltest.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(primary.ClientAddress) }, 100)
+		load := celltest.StartLoadWithClients(t, func() *client.Client {
+			return cell.NewClient(primary.ClientAddress)
+		}, 100)
 
 		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: "/flood"}}}
 		for _, gateway := range cell.Replicas {

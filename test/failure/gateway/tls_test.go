@@ -39,7 +39,10 @@ func startTLSCell(t *testing.T) (*celltest.Cell, pki.Files) {
 	t.Helper()
 	cell := startCell(t, celltest.Options{TLS: true})
 	operator := celltest.NewClient(t, newTLSClientConfig(t, cell, cell.OperatorFiles))
-	rule := client.ACLRule{Path: "/", Principal: "worker", Permissions: client.PermissionRead | client.PermissionWrite | client.PermissionLock}
+	rule := client.ACLRule{
+		Path: "/", Principal: "worker",
+		Permissions: client.PermissionRead | client.PermissionWrite | client.PermissionLock,
+	}
 	require.NoError(t, operator.SetACL(celltest.NewContext(t), rule))
 	return cell, cell.Authority.Issue("worker", pki.RoleClient)
 }
@@ -73,7 +76,8 @@ func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
 
 	clients, locks := make([]*client.Client, clientCount), make([]*client.Lock, clientCount)
 	runParallel(t, clientCount, 32, func(ctx context.Context, index int) (err error) {
-		if clients[index], err = client.New(ctx, config); err == nil {
+		clients[index], err = client.New(ctx, config)
+		if err == nil {
 			t.Cleanup(clients[index].Abort)
 			locks[index], err = acquireLock(ctx, clients[index], fmt.Sprint("/locks/", index))
 		}
@@ -87,7 +91,8 @@ func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
 		if index < clientCount {
 			return waitForRenewal(ctx, clients[index], locks[index], start)
 		}
-		if _, err := client.New(ctx, outdatedConfig); !errors.Is(err, client.ErrUnauthenticated) || !errors.Is(err, client.ErrRejected) {
+		if _, err := client.New(ctx, outdatedConfig); !errors.Is(err, client.ErrUnauthenticated) ||
+			!errors.Is(err, client.ErrRejected) {
 			return errors.Join(errors.New("expected a non-retryable error for an outdated certificate"), err)
 		}
 		return nil
@@ -106,7 +111,9 @@ func getReplicaFiles(replica *localcell.Replica) pki.Files {
 }
 
 // probeReplica makes one request on a new connection and returns the replica's certificate.
-func probeReplica(t *testing.T, replica *localcell.Replica, files pki.Files) (certificate *x509.Certificate, err error) {
+func probeReplica(
+	t *testing.T, replica *localcell.Replica, files pki.Files,
+) (certificate *x509.Certificate, err error) {
 	t.Helper()
 	credentials, err := pki.Load(files)
 	require.NoError(t, err)
@@ -138,18 +145,21 @@ func requireMismatchIsIgnored(t *testing.T, cell *celltest.Cell, next *pkitest.A
 	replica := cell.Replicas[0]
 	expected, err := probeReplica(t, replica, clientFiles)
 	require.NoError(t, err)
-	require.NoError(t, os.Rename(next.Issue(replica.Name, pki.RoleReplica).Certificate, getReplicaFiles(replica).Certificate))
+	require.NoError(t,
+		os.Rename(next.Issue(replica.Name, pki.RoleReplica).Certificate, getReplicaFiles(replica).Certificate))
 	cell.WaitForLogMessage(replica, "private key does not match")
 	actual, err := probeReplica(t, replica, clientFiles)
 	require.NoError(t, err)
 	require.True(t, expected.Equal(actual))
 }
 
-// startHTTPWatch returns once a watch is open. The watch is opened again after an outage of the gateway, and wait returns
-// the error of any other end.
+// startHTTPWatch returns once a watch is open. The watch is opened again after an outage of the gateway, and wait
+// returns the error of any other end.
 func startHTTPWatch(t *testing.T, url string, config *tls.Config) (wait func() error) {
 	t.Helper()
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: 2 * celltest.Timeout}
+	httpClient := http.Client{
+		Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: 2 * celltest.Timeout,
+	}
 	var hasOpened atomic.Bool
 	var reader errgroup.Group
 	reader.Go(func() error {
@@ -178,7 +188,8 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	config := newTLSClientConfig(t, cell, workerFiles)
 	config.Dialer = tracker.dial
 	stopWorker := startHealthyWorker(t, cell, config)
-	waitForOutdatedWatch := startHTTPWatch(t, cell.URL(cell.Replicas[0]), first.Load("worker", pki.RoleClient).ClientConfig())
+	waitForOutdatedWatch := startHTTPWatch(t, cell.URL(cell.Replicas[0]),
+		first.Load("worker", pki.RoleClient).ClientConfig())
 	oldProbe, newProbe := first.Issue("probe", pki.RoleClient), second.Issue("probe", pki.RoleClient)
 	isAccepted := func(err error) bool { return err == nil }
 	writeBundles := func(authorities ...*pkitest.Authority) {
@@ -204,7 +215,8 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	writeBundles(second)
 	waitForProbes(t, cell, oldProbe, pki.IsCredentialError)
 	waitForProbes(t, cell, newProbe, isAccepted)
-	if err := waitForOutdatedWatch(); !pki.IsCredentialError(err) { // Only a watch that is opened again gets that error.
+	// Only a watch that is opened again gets that error.
+	if err := waitForOutdatedWatch(); !pki.IsCredentialError(err) {
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
 	tracker.closeAll()

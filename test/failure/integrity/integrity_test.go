@@ -78,7 +78,8 @@ func getSetAsidePath(member *localcell.Replica) string {
 	return filepath.Join(member.DataDirectory, "replica-data.set-aside")
 }
 
-// readUntilDamageIsFound requires correct reads through damaged. While that replica lags, it relays them and finds nothing.
+// readUntilDamageIsFound requires correct reads through damaged. While that replica lags, it relays them and finds
+// nothing.
 func readUntilDamageIsFound(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica) {
 	t.Helper()
 	reader := celltest.ConnectClient(t, damaged.ClientAddress)
@@ -142,7 +143,8 @@ func TestBackupCommandsCopyNoDamage(t *testing.T) {
 
 		celltest.StartReplicas(t, damaged)
 		cell.WaitUntilHealthy()
-		celltest.RequireCommand(t, cell, "backup", "save", path, "--endpoints", damaged.ClientAddress, "--timeout", celltest.Timeout.String())
+		celltest.RequireCommand(t, cell, "backup", "save", path, "--endpoints", damaged.ClientAddress, "--timeout",
+			celltest.Timeout.String())
 		celltest.RequireCommand(t, cell, "backup", "verify", path)
 		requireRepair(t, cell, damaged)
 
@@ -179,5 +181,6 @@ func TestRecordThatIsDamagedOnEveryReplicaFailsOnlyItsOwnReads(t *testing.T) {
 
 	celltest.PutFile(t, user, damagedPath, content)
 	celltest.RequireContent(t, user, damagedPath, content)
-	celltest.RequireCommand(t, cell, "backup", "save", filepath.Join(t.TempDir(), "cell.backup"), "--timeout", celltest.Timeout.String())
+	celltest.RequireCommand(t, cell, "backup", "save", filepath.Join(t.TempDir(), "cell.backup"), "--timeout",
+		celltest.Timeout.String())
 }

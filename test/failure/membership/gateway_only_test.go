@@ -27,7 +27,8 @@ func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localc
 	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireCommand(t, cell, "member", "list"))
 	celltest.WaitUntil(t, func() error {
 		// Only a replica that is still the primary reports on the members.
-		if metrics = cell.FetchPage(cell.WaitForPrimary(), "/metrics"); !strings.Contains(metrics, "lockcell_member_healthy{") {
+		metrics = cell.FetchPage(cell.WaitForPrimary(), "/metrics")
+		if !strings.Contains(metrics, "lockcell_member_healthy{") {
 			return errors.New("the metrics describe no member")
 		}
 		return nil

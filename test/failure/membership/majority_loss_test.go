@@ -63,7 +63,8 @@ func TestCellIsRebuiltFromOneSurvivor(t *testing.T) {
 	for index := range fileCount {
 		celltest.RequireContent(t, auditor, fmt.Sprint("/files/", index), fmt.Sprint(index))
 	}
-	require.ErrorIs(t, auditor.CheckSequencer(celltest.NewContext(t), lock.Path(), lock.Sequencer()), client.ErrStaleSequencer)
+	require.ErrorIs(t, auditor.CheckSequencer(celltest.NewContext(t), lock.Path(), lock.Sequencer()),
+		client.ErrStaleSequencer)
 	servertest.RequireEqualStates(t, cell, 3)
 }
 

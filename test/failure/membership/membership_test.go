@@ -68,7 +68,8 @@ func TestCellGrowsFromOneToThreeAndShrinks(t *testing.T) {
 	cell.addMember()
 	cell.transferPrimary("r3")
 	for _, removed := range slices.Backward(cell.Replicas[1:]) {
-		require.NotContains(t, cell.requireSuccess("remove", removed.Name, "--endpoints", removed.ClientAddress), removed.Name)
+		require.NotContains(t, cell.requireSuccess("remove", removed.Name, "--endpoints", removed.ClientAddress),
+			removed.Name)
 		celltest.KillReplicas(t, removed)
 	}
 	cell.requireRefusal("majority", "remove", "r1")
@@ -147,7 +148,8 @@ func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
 		for _, restarted := range cell.Replicas {
 			celltest.WaitUntil(t, func() error {
 				previous := cell.WaitForPrimary()
-				if cell.requireSuccess("transfer-primary"); cell.WaitForPrimary() == previous {
+				cell.requireSuccess("transfer-primary")
+				if cell.WaitForPrimary() == previous {
 					return fmt.Errorf("the primary is still %s", previous.Name)
 				}
 				return nil

@@ -32,9 +32,12 @@ func appendUncommittedWrites(t *testing.T, primary *localcell.Replica, path stri
 	var entries []*raftpb.Entry
 	for index := range uint64(count) {
 		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path}}}
-		request := &wire.Request{Id: &wire.RequestId{Key: fmt.Sprint(index)}, Operation: &wire.Request_Transaction{Transaction: put}}
+		request := &wire.Request{
+			Id: &wire.RequestId{Key: fmt.Sprint(index)}, Operation: &wire.Request_Transaction{Transaction: put},
+		}
 		batch := &logwire.CommandBatch{Commands: []*logwire.Command{{Request: request}}}
-		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil), &logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
+		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil),
+			&logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(log.LastIndex() + 1 + index), Data: data})
 	}
 	require.NoError(t, log.Append(nil, entries))
@@ -81,7 +84,8 @@ func TestRestorePrefersTheLaterTermToTheLongerLog(t *testing.T) {
 	for _, member := range cell.Replicas {
 		require.NoError(t, os.RemoveAll(member.DataDirectory))
 		slices.Reverse(paths)
-		require.Contains(t, celltest.RequireCommand(t, cell, "backup", "restore", paths[0], paths[1], "--data-dir", member.DataDirectory), laterPath)
+		require.Contains(t, celltest.RequireCommand(t, cell, "backup", "restore", paths[0], paths[1], "--data-dir",
+			member.DataDirectory), laterPath)
 	}
 	celltest.StartReplicas(t, cell.Replicas...)
 	celltest.RequireCommand(t, cell, "init")

@@ -16,7 +16,9 @@ func TestLargeWritesThatFillEveryLinkCauseNoSuspicion(t *testing.T) {
 	const linkBytesPerSecond = 1 << 20
 	virtualtime.RunTest(t, func(t *testing.T) {
 		cell := startCell(t, 3, server.DefaultLogRetentionBytes)
-		cell.SetRules(network.Rule{From: cell.Names(), To: cell.Names(), Condition: network.Condition{BytesPerSecond: linkBytesPerSecond}})
+		cell.SetRules(network.Rule{
+			From: cell.Names(), To: cell.Names(), Condition: network.Condition{BytesPerSecond: linkBytesPerSecond},
+		})
 		load := startLoad(t, cell, wire.MaxFileSizeBytes)
 		time.Sleep(time.Second)
 		load.Stop()

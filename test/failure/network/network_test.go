@@ -30,7 +30,9 @@ func startCell(t *testing.T, replicaCount int, logRetentionBytes uint64) *server
 
 func startLoad(t *testing.T, cell *servertest.Cell, contentBytes int) *celltest.Load {
 	t.Helper()
-	return celltest.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(cell.Endpoints()...) }, contentBytes)
+	return celltest.StartLoadWithClients(t, func() *client.Client {
+		return cell.NewClient(cell.Endpoints()...)
+	}, contentBytes)
 }
 
 // degradeLinks drops all inbound and half of the outbound packets of faulty.
@@ -83,14 +85,18 @@ func TestSlowSnapshotTransferCompletesUnderLoad(t *testing.T) {
 		lagging.Stop()
 		writer := cell.NewClient(cell.Endpoints()...)
 		for index := range stateBytes / wire.MaxFileSizeBytes {
-			celltest.PutFile(t, writer, fmt.Sprint("/files/", index), string(celltest.GenerateContent(wire.MaxFileSizeBytes)))
+			celltest.PutFile(t, writer, fmt.Sprint("/files/", index),
+				string(celltest.GenerateContent(wire.MaxFileSizeBytes)))
 		}
 		load := startLoad(t, cell, contentBytes)
 		primary, _ := cell.WaitUntilHealthy()
 		time.Sleep(3 * time.Second)
 
 		term := primary.GetTerm()
-		cell.SetRules(network.Rule{From: cell.Names(), To: []string{lagging.Name}, Condition: network.Condition{BytesPerSecond: linkBytesPerSecond}})
+		cell.SetRules(network.Rule{
+			From: cell.Names(), To: []string{lagging.Name},
+			Condition: network.Condition{BytesPerSecond: linkBytesPerSecond},
+		})
 		lagging.Start()
 		load.WaitForProgress()
 		cell.WaitUntilHealthy()
@@ -114,7 +120,10 @@ func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
 		cell := startCell(t, 3, logRetentionBytes)
 		primary, backups := cell.WaitUntilHealthy()
 		slow, writer := backups[0], cell.NewClient(primary.ClientAddress)
-		cell.SetRules(network.Rule{From: cell.Names(), To: []string{slow.Name}, Condition: network.Condition{BytesPerSecond: linkBytesPerSecond}})
+		cell.SetRules(network.Rule{
+			From: cell.Names(), To: []string{slow.Name},
+			Condition: network.Condition{BytesPerSecond: linkBytesPerSecond},
+		})
 		var path, content string
 		for index := range loadBytes / wire.MaxFileSizeBytes {
 			path, content = fmt.Sprint("/files/", index), string(celltest.GenerateContent(wire.MaxFileSizeBytes))
@@ -126,7 +135,8 @@ func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
 		celltest.WaitUntil(t, func() error {
 			status, err := slow.GetStatus(celltest.NewContext(t))
 			if err == nil && status.AppliedIndex < loaded.AppliedIndex {
-				return fmt.Errorf("the slow backup has applied index %d, expected %d", status.AppliedIndex, loaded.AppliedIndex)
+				return fmt.Errorf("the slow backup has applied index %d, expected %d", status.AppliedIndex,
+					loaded.AppliedIndex)
 			}
 			return err
 		})

@@ -33,20 +33,23 @@ func copyDisk(t *testing.T, member *localcell.Replica) (restore func()) {
 
 func TestColdStartServesWithAnyMajority(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ replicaCount, restartCount, corruptCount int }{{5, 5, 0}, {5, 3, 0}, {3, 2, 0}, {1, 1, 0}, {3, 3, 1}} {
-		t.Run(fmt.Sprintf("%d of %d with %d corrupt", test.restartCount, test.replicaCount, test.corruptCount), func(t *testing.T) {
-			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: test.replicaCount})
-			load := celltest.StartLoad(t, cell.Endpoints(), 100)
-			celltest.KillReplicas(t, cell.Replicas...)
-			for _, member := range cell.Replicas[:test.corruptCount] {
-				corruptFiles(t, member, "metadata")
-			}
-			celltest.StartReplicas(t, cell.Replicas[:test.restartCount]...)
-			load.WaitForProgress()
-			celltest.StartReplicas(t, cell.Replicas[test.restartCount:]...)
-			load.Stop()
-			servertest.RequireEqualStates(t, cell, test.replicaCount)
-		})
+	for _, test := range []struct {
+		replicaCount, restartCount, corruptCount int
+	}{{5, 5, 0}, {5, 3, 0}, {3, 2, 0}, {1, 1, 0}, {3, 3, 1}} {
+		t.Run(fmt.Sprintf("%d of %d with %d corrupt", test.restartCount, test.replicaCount, test.corruptCount),
+			func(t *testing.T) {
+				cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: test.replicaCount})
+				load := celltest.StartLoad(t, cell.Endpoints(), 100)
+				celltest.KillReplicas(t, cell.Replicas...)
+				for _, member := range cell.Replicas[:test.corruptCount] {
+					corruptFiles(t, member, "metadata")
+				}
+				celltest.StartReplicas(t, cell.Replicas[:test.restartCount]...)
+				load.WaitForProgress()
+				celltest.StartReplicas(t, cell.Replicas[test.restartCount:]...)
+				load.Stop()
+				servertest.RequireEqualStates(t, cell, test.replicaCount)
+			})
 	}
 }
 
@@ -85,7 +88,9 @@ func commitOnFirstThree(t *testing.T, cell *celltest.Cell) {
 
 func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 	t.Parallel()
-	for disk, expectedProblem := range map[string]string{"empty": "waits for a snapshot", "copied": "--confirm-copied-data"} {
+	for disk, expectedProblem := range map[string]string{
+		"empty": "waits for a snapshot", "copied": "--confirm-copied-data",
+	} {
 		t.Run(disk, func(t *testing.T) {
 			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5})
 			third := cell.Replicas[2]
@@ -94,7 +99,8 @@ func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 			celltest.StartReplicas(t, third)
 			cell.WaitUntilHealthy()
 			commitOnFirstThree(t, cell)
-			if eraseDisk(t, third); disk == "copied" {
+			eraseDisk(t, third)
+			if disk == "copied" {
 				restoreDisk()
 				removeRecords(t, third)
 			}

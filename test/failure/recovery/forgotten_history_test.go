@@ -64,7 +64,9 @@ func TestColdStartExceedsTheTermsAndCountersOfAForgottenOne(t *testing.T) {
 
 func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
 	t.Parallel()
-	for _, floors := range []struct{ initial, restored uint64 }{{nanosecondFloor, 0}, {0, nanosecondFloor}, {1000, 1000}} {
+	for _, floors := range []struct {
+		initial, restored uint64
+	}{{nanosecondFloor, 0}, {0, nanosecondFloor}, {1000, 1000}} {
 		t.Run(fmt.Sprintf("%+v", floors), func(t *testing.T) {
 			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 1, Floor: floors.initial})
 			member, backupPath := cell.Replicas[0], filepath.Join(t.TempDir(), "cell.backup")

@@ -64,7 +64,8 @@ func TestNextStepsLeadFromAWipedMajorityToARestoredCell(t *testing.T) {
 	celltest.RequireCommand(t, cell, "init")
 	require.NotContains(t, waitForNextStep(t, cell, `no lock is granted.*wait`), "shards_")
 
-	output := celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", t.TempDir(), "--grant-delay=0")
+	output := celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", t.TempDir(),
+		"--grant-delay=0")
 	require.Contains(t, output, "--grant-delay is raised from 0s to ")
 }
 

@@ -46,7 +46,8 @@ func newRolledBackCell(t *testing.T, replicaCount int) rolledBackCell {
 	cell.holders, cell.others = cell.Replicas[:replicaCount/2], cell.Replicas[replicaCount/2:]
 	cell.rolledBack = cell.others[0]
 	copyInPlace := func(source, destination string) {
-		output, err := exec.CommandContext(celltest.NewContext(t), "cp", "-a", source+"/.", destination).CombinedOutput()
+		output, err := exec.CommandContext(celltest.NewContext(t), "cp", "-a", source+"/.",
+			destination).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
 	copyPath := t.TempDir()
@@ -70,7 +71,9 @@ func newRolledBackCell(t *testing.T, replicaCount int) rolledBackCell {
 func TestOldDiskCompletesNoMajority(t *testing.T) {
 	t.Parallel()
 	for _, replicaCount := range []int{3, 5} {
-		for hasRebooted, expectedProblem := range map[bool]string{false: "is older than", true: "lockcell confirm-disks"} {
+		for hasRebooted, expectedProblem := range map[bool]string{
+			false: "is older than", true: "lockcell confirm-disks",
+		} {
 			t.Run(fmt.Sprintf("%d replicas, rebooted %t", replicaCount, hasRebooted), func(t *testing.T) {
 				cell := newRolledBackCell(t, replicaCount)
 				if hasRebooted {
@@ -198,7 +201,8 @@ func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 			if arguments == nil {
 				cell.WaitForLogMessage(cell.Replicas[0], "lockcell confirm-disks")
 				celltest.WaitUntil(t, func() error {
-					if output, _ := celltest.RunCommand(t, cell, "status"); !strings.Contains(output, "lockcell confirm-disks") {
+					output, _ := celltest.RunCommand(t, cell, "status")
+					if !strings.Contains(output, "lockcell confirm-disks") {
 						return errors.New(output)
 					}
 					return nil

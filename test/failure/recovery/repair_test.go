@@ -97,7 +97,8 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 			cell := celltest.StartProcesses(t, celltest.Options{})
 			load := celltest.StartLoad(t, cell.Endpoints(), 100)
 			damaged := cell.WaitForPrimary()
-			user, content := celltest.ConnectClient(t, damaged.ClientAddress), hex.EncodeToString(celltest.GenerateContent(16<<10))
+			user := celltest.ConnectClient(t, damaged.ClientAddress)
+			content := hex.EncodeToString(celltest.GenerateContent(16 << 10))
 			celltest.PutFile(t, user, "/file", content)
 			celltest.WaitForCurrentIndex(t, cell.Replicas)
 			require.NoError(t, damaged.Terminate())
@@ -120,7 +121,9 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	// A confirmed copy behaves like a block-level snapshot, which the replica cannot detect.
-	for name, arguments := range map[string][]string{"outdated": nil, "detected": nil, "undetected": {"--confirm-copied-data"}} {
+	for name, arguments := range map[string][]string{
+		"outdated": nil, "detected": nil, "undetected": {"--confirm-copied-data"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			cell := celltest.StartProcesses(t, celltest.Options{Arguments: arguments})
 			load := celltest.StartLoad(t, cell.Endpoints(), 100)
@@ -145,9 +148,11 @@ func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
-// stopBackupWithinTerm stops a backup of three replicas whose last applied entry has the same term as the cell's next one.
-// applyDifferentEntry needs that, because another term would be a conflict of the logs and not of the states.
-func stopBackupWithinTerm(t *testing.T, cell *celltest.Cell, writer *client.Client) (stopped, primary *localcell.Replica) {
+// stopBackupWithinTerm stops a backup of three replicas whose last applied entry has the same term as the cell's next
+// one. applyDifferentEntry needs that, because another term would be a conflict of the logs and not of the states.
+func stopBackupWithinTerm(
+	t *testing.T, cell *celltest.Cell, writer *client.Client,
+) (stopped, primary *localcell.Replica) {
 	t.Helper()
 	getTerm := func() uint64 {
 		status, err := primary.GetStatus(celltest.NewContext(t))
@@ -181,9 +186,10 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 	require.NoError(t, err)
 	machine, err := state.Open(directory.Store())
 	require.NoError(t, err)
-	request := &wire.Request{Id: &wire.RequestId{Key: "different"}, Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{
-		Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path, Content: []byte(content)}},
-	}}}
+	request := &wire.Request{Id: &wire.RequestId{Key: "different"},
+		Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{
+			Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path, Content: []byte(content)}},
+		}}}
 	output, err := machine.Apply([]state.Entry{{
 		Index: machine.Position().Index + 1, Term: machine.Position().Term,
 		Body: &logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}},
