@@ -5,7 +5,7 @@ metadata:
   name: lockcell-gateway
 spec:
   clusterIP: None
-  # A member becomes ready only after the primary has reached it by its name.
+  # Other members dial a pod by its name before it is ready.
   publishNotReadyAddresses: true
   selector:
     app.kubernetes.io/name: lockcell-gateway
@@ -30,9 +30,7 @@ metadata:
   name: lockcell-gateway
 spec:
   serviceName: lockcell-gateway
-  # Scaling does not change the membership; use "lockcell member add" and "remove" with it.
   replicas: 3
-  # No pod becomes ready before its "lockcell member add".
   podManagementPolicy: Parallel
   selector:
     matchLabels:
@@ -73,6 +71,7 @@ spec:
           env:
             - name: LOCKCELL_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: LOCKCELL_ROLE, value: gateway}
             - name: LOCKCELL_PEERS
               value: >-
                 lockcell-0=lockcell-0.lockcell:7601,

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/registry"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
@@ -112,6 +114,32 @@ func TestGatewayCatchesUpFromTheLogOrFromASnapshot(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRunningGatewayMovesToTheRestoredCell(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		gateway, writer := cell.AddGateway(), cell.NewClient(cell.Endpoints()...)
+		gateway.Start()
+		celltest.PutFile(t, writer, "/file", "saved")
+		var saved bytes.Buffer
+		require.NoError(t, writer.SaveBackup(celltest.NewContext(t), &saved, nil))
+		celltest.PutFile(t, writer, "/file", "lost")
+		waitUntilReady(t, gateway)
+
+		for _, replica := range cell.Replicas {
+			replica.Stop()
+			replica.DataDirectory, replica.Storage.FS = t.TempDir(), nil // Restore writes to the real file system.
+			_, err := backup.Restore(bytes.NewReader(saved.Bytes()), replica.DataDirectory, backup.RestoreOptions{})
+			require.NoError(t, err)
+		}
+		cell.StartReplicas()
+		cell.Initialize()
+		waitUntilReady(t, gateway)
+		celltest.RequireContent(t, cell.NewClient(gateway.ClientAddress), "/file", "saved")
+		time.Sleep(time.Second)
+		require.Len(t, listGateways(t, cell.Replicas[0]), 1)
+	})
 }
 
 func TestDataDirectoryKeepsItsRole(t *testing.T) {
