@@ -43,7 +43,14 @@ func newInitCommand() *cobra.Command {
 			return err
 		}
 		return i.printResult(status, func() {
-			i.printLine("Initialized cell %s with %d replicas. The primary is %s.", status.CellID, len(status.Members), status.Primary)
+			replicaCount := 0
+			for _, member := range status.Members {
+				if !member.GatewayOnly {
+					replicaCount++
+				}
+			}
+			i.printLine("Initialized cell %s with %d replicas. The primary is %s.",
+				status.CellID, replicaCount, status.Primary)
 			if status.Generation > 0 {
 				i.printLine("The generation is %d. Record it for 'lockcell backup restore --after-generation'.",
 					status.Generation)

@@ -61,7 +61,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.Role, "role", server.RoleVoter,
 		"`role`: voter, or gateway for a member that follows the log and serves clients without a vote")
 	flags.StringVar(&config.Zone, "zone", "", "`name` of this member's zone; gateways prefer a parent in their own")
-	flags.StringVar(&f.peers, "peers", "", "`NAME=HOST:PORT,...` of every replica, this one included (required)")
+	flags.StringVar(&f.peers, "peers", "", "`NAME=HOST:PORT,...` of every voter, and of this member (required)")
 	flags.StringVar(&config.ClientAddress, "listen-client", "127.0.0.1:7401", "`address` for the Go client and the CLI")
 	flags.StringVar(&config.HTTPAddress, "listen-http", "127.0.0.1:7501", "`address` of the HTTP API, metrics and status page")
 	flags.StringVar(&config.PeerAddress, "listen-peer", "", "`address` for other replicas (default: this replica's address in --peers)")

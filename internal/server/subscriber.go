@@ -77,10 +77,11 @@ func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 		return
 	}
 	for _, listed := range machine.GetSubscribers().Subscribers {
+		isReachable := !listed.HasMissedRenewal(machine.Position().LeaseClock)
 		status.Members = append(status.Members, &wire.MemberStatus{
 			Name: listed.Name, Zone: listed.Zone, GatewayOnly: true, Parent: listed.Parent, LagMs: listed.LagMs,
 			PeerAddress: listed.PeerAddress, ClientAddress: listed.ClientAddress, HttpAddress: listed.HttpAddress,
-			Reachable: true, CaughtUp: listed.IsReady,
+			Reachable: isReachable, CaughtUp: isReachable && listed.IsReady,
 		})
 	}
 }

@@ -80,7 +80,11 @@ func TestGatewaysJoinServeAndVanishWithoutAnOperator(t *testing.T) {
 
 		cell.Gateways[slices.IndexFunc(listed, func(member *wire.MemberStatus) bool { return member.Name == relayName })].Stop()
 		celltest.PutFile(t, user, "/later", "through another relay")
-		time.Sleep(registry.Lease + time.Second)
+		time.Sleep(registry.Lease / 2)
+		for _, member := range listGateways(t, primary) {
+			require.Equal(t, member.Name != relayName, member.Reachable, member.Name)
+		}
+		time.Sleep(registry.Lease/2 + time.Second)
 		listed = listGateways(t, primary)
 		require.Len(t, listed, gatewayCount-1)
 		for _, member := range listed {
@@ -127,18 +131,29 @@ func TestRunningGatewayMovesToTheRestoredCell(t *testing.T) {
 		celltest.PutFile(t, writer, "/file", "lost")
 		waitUntilReady(t, gateway)
 
-		for _, replica := range cell.Replicas {
-			replica.Stop()
-			replica.DataDirectory, replica.Storage.FS = t.TempDir(), nil // Restore writes to the real file system.
-			_, err := backup.Restore(bytes.NewReader(saved.Bytes()), replica.DataDirectory, backup.RestoreOptions{})
-			require.NoError(t, err)
+		restoreCell := func(options backup.RestoreOptions) {
+			for _, replica := range cell.Replicas {
+				replica.Stop()
+				replica.DataDirectory, replica.Storage.FS = t.TempDir(), nil // Restore writes to the real file system.
+				_, err := backup.Restore(bytes.NewReader(saved.Bytes()), replica.DataDirectory, options)
+				require.NoError(t, err)
+			}
+			cell.StartReplicas()
+			cell.Initialize()
+			time.Sleep(time.Second)
 		}
-		cell.StartReplicas()
-		cell.Initialize()
-		waitUntilReady(t, gateway)
-		celltest.RequireContent(t, cell.NewClient(gateway.ClientAddress), "/file", "saved")
-		time.Sleep(time.Second)
-		require.Len(t, listGateways(t, cell.Replicas[0]), 1)
+		for generation := range uint64(2) { // The second cell shares only an ancestor with the first.
+			restoreCell(backup.RestoreOptions{MinGeneration: generation + 1})
+			waitUntilReady(t, gateway)
+			celltest.RequireContent(t, cell.NewClient(gateway.ClientAddress), "/file", "saved")
+			time.Sleep(time.Second)
+			require.Len(t, listGateways(t, cell.Replicas[0]), 1)
+		}
+
+		restoreCell(backup.RestoreOptions{IsCopy: true})
+		status, err := gateway.GetStatus(celltest.NewContext(t))
+		require.NoError(t, err)
+		require.Contains(t, status.Problem, "belongs to another cell")
 	})
 }
 

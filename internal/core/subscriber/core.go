@@ -73,6 +73,7 @@ type Core struct {
 	stopReason error
 	// minGeneration is that of the latest cell that this process has belonged to.
 	minGeneration uint64
+	foreignCell   foreignCell
 
 	members      members
 	registration registration

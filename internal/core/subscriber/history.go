@@ -3,6 +3,7 @@ package subscriber
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
@@ -31,10 +32,35 @@ func (c *Core) receiveGenesis(peer string, genesis *peerwire.Genesis) {
 	case own == nil && genesis.Generation >= c.minGeneration:
 		identity := &peerwire.Identity{Name: c.identity.Name, IsSubscriber: true, Genesis: genesis}
 		c.stop(&consensus.AdoptionError{Identity: identity})
-	case own != nil && genesis.Generation > own.Generation && slices.Contains(genesis.AncestorIds, own.CellId):
+	case own != nil && isSuccessor(genesis, own):
 		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",
 			consensus.ErrLogConflict, peer, genesis.Generation, own.Generation), genesis})
+	default:
+		c.foreignCell = foreignCell{peer, genesis.Generation, c.now}
 	}
+}
+
+// isSuccessor reports whether genesis is a later restore of the cell own, or of one of its ancestors.
+func isSuccessor(genesis, own *peerwire.Genesis) bool {
+	return genesis.Generation > own.Generation && slices.ContainsFunc(genesis.AncestorIds, func(id uint64) bool {
+		return id == own.CellId || slices.Contains(own.AncestorIds, id)
+	})
+}
+
+// foreignCell is the latest candidate that belongs to a cell which the subscriber does not join.
+type foreignCell struct {
+	peer       string
+	generation uint64
+	heardAt    time.Duration
+}
+
+// describeMissingParent explains why no candidate is usable. cause applies unless one belongs to another cell.
+func (c *Core) describeMissingParent(cause string) string {
+	if other := c.foreignCell; other.peer != "" && c.now-other.heardAt < time.Second {
+		return fmt.Sprintf("%s belongs to another cell, of generation %d: correct --peers, or restart this gateway "+
+			"with an empty data directory to join that cell", other.peer, other.generation)
+	}
+	return cause
 }
 
 // isParentServing reports whether the parent's history is the cell's. One without a primary may itself have lost

@@ -11,11 +11,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	renewalInterval = registry.Lease / 5
-	// changeInterval spaces the registrations while the directory or the latest registration is outdated.
-	changeInterval = 250 * time.Millisecond
-)
+// changeInterval spaces the registrations while the directory or the latest registration is outdated.
+const changeInterval = 250 * time.Millisecond
 
 // registration is the latest one that the subscriber has sent. It gets no result: the directory shows its effect.
 type registration struct {
@@ -39,7 +36,7 @@ func (c *Core) maybeRegister() {
 		!c.hasCaughtUp && !c.load.isActive {
 		return
 	}
-	if c.now-last.sentAt < renewalInterval && last.parent == c.parent.Name && c.isListed() {
+	if c.now-last.sentAt < registry.RenewalInterval && last.parent == c.parent.Name && c.isListed() {
 		return
 	}
 	*last = registration{c.now, c.parent.Name}

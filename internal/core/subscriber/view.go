@@ -72,9 +72,9 @@ func (c *Core) Status() *wire.ReplicaStatus {
 	case isNameTaken:
 		status.Problem = "a member of the cell has this --name: choose another, or run `lockcell member remove`"
 	case status.CellId == 0:
-		status.Role, status.Problem = wire.RoleUninitialized, "no voter of a cell has answered"
+		status.Role, status.Problem = wire.RoleUninitialized, c.describeMissingParent("no voter of a cell has answered")
 	case c.parent.Name == "" || c.parent.IsSilent:
-		status.Problem = "no voter or relay that is current answers"
+		status.Problem = c.describeMissingParent("no voter or relay that is current answers")
 	case c.load.isActive:
 		status.Role, status.Problem = wire.RoleRecovering, "the gateway is loading a snapshot"
 	case c.view.Primary == "":

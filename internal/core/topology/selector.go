@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -62,6 +63,8 @@ type Selector struct {
 	parent     *candidate
 	// primary is the latest that a parent has named.
 	primary string
+	// routedAt is when the parent last had a primary.
+	routedAt time.Duration
 }
 
 // SetCandidates takes a result of ListParents.
@@ -133,11 +136,13 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	}
 	s.parent = best
 	if best == nil {
-		s.updateContacts()
+		s.updateContacts(now)
 		return Parent{}
 	}
-	s.primary = cmp.Or(best.status.Primary, s.primary)
-	s.updateContacts()
+	if best.status.Primary != "" {
+		s.primary, s.routedAt = best.status.Primary, now
+	}
+	s.updateContacts(now)
 	return Parent{best.Name, best.status, best.grade == gradeSilentParent}
 }
 
@@ -194,8 +199,13 @@ func (s *Selector) isBetter(c, earlier *candidate) bool {
 	return order < 0 || order == 0 && c == s.parent
 }
 
-func (s *Selector) updateContacts() {
-	healthyCount := 0
+// updateContacts contacts every candidate while the parent has had no primary for longer than an election takes,
+// because it and the second parent may both be cut off or removed from the cell.
+func (s *Selector) updateContacts(now time.Duration) {
+	healthyCount, requiredCount := 0, healthyContactCount
+	if now-s.routedAt > s.SilenceTimeout {
+		requiredCount = math.MaxInt
+	}
 	if s.parent != nil && s.parent.grade == gradeHealthy {
 		healthyCount++
 	}
@@ -206,14 +216,14 @@ func (s *Selector) updateContacts() {
 		case c.Name == s.primary:
 			primary = c
 		default:
-			c.setContacted(healthyCount < healthyContactCount)
+			c.setContacted(healthyCount < requiredCount)
 			if c.isContacted && c.grade == gradeHealthy {
 				healthyCount++
 			}
 		}
 	}
 	if primary != nil {
-		primary.setContacted(healthyCount < healthyContactCount)
+		primary.setContacted(healthyCount < requiredCount)
 	}
 }
 

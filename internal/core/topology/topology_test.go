@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ type selectorFixture struct {
 	Selector
 	now             time.Duration
 	index, sequence uint64
+	cutOffNames     []string
 	delayByName     map[string]uint64
 	changeCount     int
 	parent          Parent
@@ -79,6 +81,9 @@ func (f *selectorFixture) run(duration time.Duration) {
 				Primary:         "p",
 				Confirmed:       confirmed,
 			}
+			if slices.Contains(f.cutOffNames, name) {
+				status.Primary = ""
+			}
 			f.RecordStatus(name, status, f.now)
 		})
 		previous := f.parent.Name
@@ -105,6 +110,15 @@ func TestSubscriberContactsTwoCandidatesAndLeavesALateParentForGood(t *testing.T
 	f.run(time.Minute)
 	require.Equal(t, 1, f.changeCount)
 	require.Equal(t, []string{"a", "b"}, f.listContacts())
+}
+
+func TestSubscriberLeavesTwoCandidatesThatAreCutOffTogether(t *testing.T) {
+	f := newSelectorFixture()
+	f.cutOffNames = []string{"a", "b"}
+	f.run(50 * time.Millisecond)
+	require.Equal(t, []string{"a", "b"}, f.listContacts(), "an election must add no contacts")
+	f.run(100 * time.Millisecond)
+	require.Equal(t, "c", f.parent.Name)
 }
 
 func TestSubscriberReturnsToItsZoneAfterARecovery(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 const (
 	// Lease is how long a registration lasts without a renewal.
 	Lease = 20 * time.Second
+	// RenewalInterval is the longest time between two registrations of a running subscriber.
+	RenewalInterval = Lease / 5
 	// MaxSubscriberCount bounds the registrations. A further subscriber follows the log, but no client learns of it.
 	MaxSubscriberCount   = 256
 	maxRegistrationBytes = 4 << 10
@@ -29,6 +31,11 @@ const (
 type Subscriber struct {
 	*logwire.Registration
 	expiresAt time.Duration
+}
+
+// HasMissedRenewal reports whether the subscriber has probably stopped, at the given time of the lease clock.
+func (s Subscriber) HasMissedRenewal(leaseClock time.Duration) bool {
+	return leaseClock > s.expiresAt-Lease+RenewalInterval*3/2
 }
 
 // Listing is an immutable list of the subscribers, in order of name.
