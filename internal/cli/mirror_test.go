@@ -66,7 +66,8 @@ func TestMirrorLinkShowsOneRevisionDuringFailovers(t *testing.T) {
 		return string(content) == fmt.Sprint(lastNumber)
 	}, celltest.Timeout, 10*time.Millisecond)
 
-	numberFiles, err := filepath.Glob(filepath.Join(directory, ".lockcell-versions/*/number"))
+	// The name of a version starts with its revision. The mirror may still create and rename the link "temporary".
+	numberFiles, err := filepath.Glob(filepath.Join(directory, ".lockcell-versions/[0-9]*/number"))
 	require.NoError(t, err)
 	require.NotEmpty(t, numberFiles)
 	for _, numberFile := range numberFiles {
