@@ -20,6 +20,8 @@ import (
 
 // The tests in this file assert lower bounds of times, which a busy machine cannot break.
 
+const stoppedState = "T"
+
 func skipWithoutNamespaces(t *testing.T) {
 	t.Helper()
 	router, err := network.NewRouter()
@@ -165,15 +167,39 @@ func TestDiskLimitLastsAcrossRestart(t *testing.T) {
 	require.Greater(t, result.TimersMs["syncs"], 350.0)
 }
 
-func TestSlowMemberStallsButStaysPaused(t *testing.T) {
+// readReplicaState returns the letter of proc_pid_stat(5) for the state of the runner's only replica.
+func readReplicaState(t *testing.T, runner *drillProcess) string {
+	t.Helper()
+	for commandLine, process := range runner.listDescendants() {
+		if strings.Contains(commandLine, " serve ") {
+			stat, err := process.Stat()
+			require.NoError(t, err)
+			return stat.State
+		}
+	}
+	require.Fail(t, "the replica is not running")
+	return ""
+}
+
+func TestSlowMemberIsStoppedAndResumed(t *testing.T) {
 	t.Parallel()
-	// A slowdown that resumed the paused replica would violate P7.
-	result := startRunner(t, "startnodes 1; spawn overwrite 2 rate=200; slownode r1 50 period=200; "+
-		"starttimer slow; wait 1000; stoptimer slow; pausenode r1; wait 1000; resumenode").
-		requireVerdict(report.VerdictPassed)
-	require.Greater(t, result.Timers["slow"].LatencyMs.Max, 20.0)
-	require.Positive(t, result.Evidence.GetCount("P7"))
-	require.Equal(t, string(history.FaultSlow), result.Faults[0].Kind)
+	runner := startRunner(t, "startnodes 1; slownode r1 50 period=1s; stopnode r1; revivenode; wait 10m")
+	runner.waitForOutput("> wait")
+	for _, expectsStop := range []bool{true, false} {
+		celltest.WaitUntil(t, func() error {
+			if state := readReplicaState(t, runner); (state == stoppedState) != expectsStop {
+				return fmt.Errorf("the replica has state %s", state)
+			}
+			return nil
+		})
+	}
+}
+
+func TestSlowMemberStaysPaused(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 1; slownode r1 90 period=10; pausenode r1; wait 50; heal; wait 10m")
+	runner.waitForOutput("> wait 10m")
+	require.Equal(t, stoppedState, readReplicaState(t, runner))
 }
 
 func TestRateInPercentFollowsThePeak(t *testing.T) {
