@@ -78,10 +78,19 @@ func (d *directoryExchange) advertise(n *node.Node) {
 	case !core.IsPrimary():
 		advertisement := &peerwire.Advertisement{Member: d.own, DirectoryChecksum: d.current.Load().GetChecksum()}
 		d.sendMessage(n, core.Primary(), &peerwire.PeerMessage{Advertisement: advertisement, MemberDirectory: d.current.Load()})
-	case d.current.Load() != nil || len(core.Membership().GetMembers()) == 1:
+	case d.current.Load() != nil || countRaftMembers(core.Membership()) == 1:
 		// A primary without a directory waits for that of another member, because its own would lack all their addresses.
 		d.rebuild(n, d.own)
 	}
+}
+
+func countRaftMembers(membership *peerwire.Membership) (count int) {
+	for _, member := range membership.GetMembers() {
+		if !member.IsSubscriber {
+			count++
+		}
+	}
+	return count
 }
 
 // receive handles a message that has an advertisement or a directory.

@@ -61,7 +61,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
 	open := func() (node.Attach, error) { return e.openVoter(record, confirmations) }
-	if s.config.Role == RoleGateway {
+	if s.config.Role == RoleGateway || replica.IsSubscribingMember(directory) {
 		open = e.openSubscriber
 	}
 	opened, err := open()

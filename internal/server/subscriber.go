@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/node"
@@ -27,6 +28,7 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 		Name:          config.Name,
 		Zone:          config.Zone,
 		Voters:        voters,
+		IsMember:      config.Role != RoleGateway,
 		Timing:        config.Timing,
 		PeerAddress:   config.Peers[config.Name],
 		ClientAddress: addresses.ClientAddress,
@@ -77,6 +79,13 @@ func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 		return
 	}
 	for _, listed := range machine.GetSubscribers().Subscribers {
+		index := slices.IndexFunc(status.Members, func(m *wire.MemberStatus) bool { return m.Name == listed.Name })
+		if index >= 0 && status.Members[index].GatewayOnly {
+			status.Members[index].Parent, status.Members[index].LagMs = listed.Parent, listed.LagMs
+		}
+		if index >= 0 || listed.IsMember {
+			continue
+		}
 		isReachable := !listed.HasMissedRenewal(machine.Position().LeaseClock)
 		status.Members = append(status.Members, &wire.MemberStatus{
 			Name: listed.Name, Zone: listed.Zone, GatewayOnly: true, Parent: listed.Parent, LagMs: listed.LagMs,

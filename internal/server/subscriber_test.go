@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -171,5 +173,31 @@ func TestDataDirectoryKeepsItsRole(t *testing.T) {
 		require.ErrorContains(t, server.Run(t.Context(), asGateway), "created without --role gateway")
 		voter.Start()
 		cell.WaitUntilHealthy()
+	})
+}
+
+func TestGatewayOnlyMemberChangesToTheGatewayRoleWithItsData(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		member, voter := cell.AddGateway(), cell.Replicas[0]
+		member.Role, member.Peers = server.RoleVoter, maps.Clone(member.Peers)
+		member.Peers[member.Name] = member.PeerAddress
+		member.Start()
+		changeMember := func(request *wire.Administer) {
+			request.Name = member.Name
+			require.Nil(t, administer(celltest.NewContext(t), voter, request))
+		}
+		address := member.Peers[member.Name]
+		changeMember(&wire.Administer{Action: wire.Administer_ADD_MEMBER, PeerAddress: address, GatewayOnly: true})
+		waitUntilReady(t, member)
+		member.Stop()
+		member.Role = server.RoleGateway
+		member.Start()
+		waitUntilReady(t, member)
+		changeMember(&wire.Administer{Action: wire.Administer_REMOVE_MEMBER})
+		time.Sleep(3 * time.Second)
+		waitUntilReady(t, member)
+		require.Len(t, listGateways(t, voter), 1)
+		require.Equal(t, 1, strings.Count(member.ReadLog(), "installing a snapshot"))
 	})
 }

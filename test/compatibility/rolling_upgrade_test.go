@@ -2,14 +2,23 @@ package compatibility
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
@@ -138,4 +147,93 @@ func TestRollingUpgradeFailsNoOperation(t *testing.T) {
 		require.NotRegexp(t, "checksum|data aside|storage failed", cell.ReadLog(replica))
 	}
 	servertest.RequireEqualStates(t, cell, len(cell.Replicas))
+}
+
+// requireSubscriber waits until the primary lists member as a caught-up subscriber.
+func requireSubscriber(t *testing.T, cell *celltest.Cell, member *localcell.Replica) {
+	t.Helper()
+	expected := regexp.MustCompile(`(?m)^` + member.Name + ` .* gateway-only +caught-up +\d+ms behind`)
+	celltest.WaitUntil(t, func() error {
+		members, err := celltest.RunCommand(t, cell, "member", "list")
+		if err == nil && !expected.MatchString(members) {
+			err = fmt.Errorf("%s is no subscriber in:\n%s", member.Name, members)
+		}
+		return err
+	})
+}
+
+// startHTTPLoad writes and reads through member without a retry, until stop is called.
+func startHTTPLoad(t *testing.T, member *localcell.Replica) (stop func()) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	sendRequest := func(method string) error {
+		url := "http://" + member.HTTPAddress + "/v1/files/http-" + member.Name
+		request, err := http.NewRequestWithContext(ctx, method, url, http.NoBody)
+		if err != nil {
+			return err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if response.StatusCode >= http.StatusBadRequest {
+			return fmt.Errorf("%s %s: %s: %s", method, url, response.Status, body)
+		}
+		return err
+	}
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			err := cmp.Or(sendRequest(http.MethodPut), sendRequest(http.MethodGet))
+			if ctx.Err() == nil && !assert.NoError(t, err) {
+				return
+			}
+		}
+	})
+	stop = func() { cancel(); sender.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestGatewayOnlyMembersBecomeSubscribersInARollingUpgrade(t *testing.T) {
+	options := celltest.Options{ReplicaCount: 3, Executable: buildPreviousRelease(t), InjectsFaults: true}
+	cell := celltest.Start(t, options)
+	var endpoints []string
+	for range 2 {
+		gateway, err := cell.AddGateway(celltest.NewContext(t), localcell.Addresses{})
+		require.NoError(t, err)
+		endpoints = append(endpoints, gateway.ClientAddress)
+	}
+	u := &rollingUpgrade{Cell: cell, t: t, load: celltest.StartLoad(t, endpoints, 1000)}
+	upgradeMember := func(member *localcell.Replica) {
+		u.restartReplica(member, func() { member.Executable = celltest.GetBinary(t) })
+	}
+	for _, member := range slices.Concat(cell.Gateways[:1], cell.Replicas[:2], cell.Gateways[1:]) {
+		upgradeMember(member)
+		require.NotContains(t, cell.ReadLog(member), "becoming a subscriber")
+	}
+	stopFirstLoad, stopSecondLoad := startHTTPLoad(t, cell.Gateways[0]), startHTTPLoad(t, cell.Gateways[1])
+	upgradeMember(cell.Replicas[2])
+	for _, gateway := range cell.Gateways {
+		requireSubscriber(t, cell, gateway)
+	}
+	stopFirstLoad()
+	stopSecondLoad()
+
+	member, backupPath := cell.Gateways[0], filepath.Join(t.TempDir(), "extracted.backup")
+	u.restartReplica(member, func() {
+		celltest.RequireCommand(t, cell, "backup", "extract", backupPath, "--data-dir", member.DataDirectory)
+		celltest.RequireCommand(t, cell, "backup", "verify", backupPath)
+	})
+	requireSubscriber(t, cell, member)
+	for _, gateway := range cell.Gateways {
+		log := cell.ReadLog(gateway)
+		require.Equal(t, 1, strings.Count(log, "installing a snapshot"), "only the addition needs a snapshot")
+		require.NotRegexp(t, "checksum|data aside|storage failed", log)
+	}
+	u.restartReplica(member, func() { require.NoError(t, os.RemoveAll(member.DataDirectory)) })
+	requireSubscriber(t, cell, member)
+	u.load.Stop()
 }

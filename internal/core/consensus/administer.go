@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
@@ -129,7 +130,9 @@ func (n *Node) addMember(request *wire.Administer, existing *peerwire.Member) (b
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members",
 			raftconfig.MaxMemberCount)
 	case existing == nil:
-		return n.setMemberAddress(&peerwire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
+		added := &peerwire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}
+		added.IsSubscriber = request.GatewayOnly && n.permitsSubscribers
+		return n.setMemberAddress(added, request.PeerAddress)
 	case existing.GatewayOnly != request.GatewayOnly:
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
 			"member %q exists with gateway-only=%t; remove it and add it again to change that", existing.Name, existing.GatewayOnly)
@@ -148,9 +151,9 @@ func (n *Node) setMemberAddress(member *peerwire.Member, address string) (bool, 
 		}
 	}
 	if n.canChangeConfiguration() && !n.configuration.IsJoint() {
-		n.proposeMember(&peerwire.Member{
-			Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId, GatewayOnly: member.GatewayOnly,
-		}, newChange(raftpb.ConfChangeUpdateNode, 0))
+		moved := proto.CloneOf(member)
+		moved.PeerAddress = address
+		n.proposeMember(moved, newChange(raftpb.ConfChangeUpdateNode, 0))
 	}
 	return false, nil
 }

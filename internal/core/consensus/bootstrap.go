@@ -14,8 +14,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// AdoptionError stops an uninitialized node that has found its cell. The caller must save Identity
-// durably and start the replica again.
+// AdoptionError stops an uninitialized node that has found its cell, or a node that becomes a subscriber. The caller
+// must save Identity durably and start the replica again.
 type AdoptionError struct{ Identity *peerwire.Identity }
 
 func (e *AdoptionError) Error() string {
@@ -158,10 +158,17 @@ func (n *Node) maybeAdoptGenesis(sender *peer) {
 	case hasPrimary, isListedVoter && n.restored == nil,
 		raftconfig.HasMember(status.Genesis.Membership, n.options.Name, n.identity.RaftId):
 		n.adoptGenesis(status.Genesis)
-	case n.restored == nil && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum:
-		// The volumes of the voters may merely be missing.
+	default:
+		n.recordExistingCell(sender.Name)
+	}
+}
+
+// recordExistingCell keeps an empty replica from forming a cell while memberName belongs to one, because the volumes of
+// the voters may merely be missing.
+func (n *Node) recordExistingCell(memberName string) {
+	if n.restored == nil && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum {
 		n.bootstrapChecksum = existingCellChecksum
-		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", sender.Name)
+		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", memberName)
 	}
 }
 

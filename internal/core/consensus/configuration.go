@@ -49,6 +49,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 	n.learnMembership(membership)
 	if l := n.leadership; l != nil {
 		l.changingConfiguration, l.needsCommitRecord, l.lease.voidRound = false, true, l.lease.latestRound
+		l.subscribers.nextProbeAt = 0 // A converted learner gets no further heartbeat.
 		for _, single := range change.Changes {
 			if single.GetType() == raftpb.ConfChangeRemoveNode {
 				delete(l.followers, single.GetNodeId())

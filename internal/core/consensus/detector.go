@@ -113,6 +113,9 @@ func (n *Node) checkSilence() {
 
 // ReportPeerDown is a hint that the process of the replica called name has ended.
 func (n *Node) ReportPeerDown(name string) {
+	if l := n.leadership; l != nil {
+		delete(l.subscribers.reportByName, name)
+	}
 	if primary := n.following.primary; primary != nil && primary.Name == name {
 		// A refused dial can overtake the last heartbeats.
 		primary.State.downUntil = n.now + 2*n.options.Timing.HeartbeatInterval

@@ -45,7 +45,9 @@ func (n *Node) maybeBroadcastStatus() {
 	// The status interval does not grow with the gateway-only members, so they must not broadcast to each other.
 	isGatewayOnly := n.configuration.IsGatewayOnly(n.identity.RaftId)
 	for _, receiver := range n.directory.Peers() {
-		if !isGatewayOnly || !receiver.IsGatewayOnly {
+		// A subscriber ignores statuses. A process that does not know that role yet sends its own.
+		isSubscribing := receiver.IsSubscriber && !n.directory.HasRecentStatus(receiver)
+		if !isSubscribing && (!isGatewayOnly || !receiver.IsGatewayOnly) {
 			n.sendStatus(receiver, !n.isSettled())
 		}
 	}

@@ -17,6 +17,8 @@ type leadership struct {
 	lease     masterLease
 	followers map[uint64]*follower
 	rejoins   map[string]rejoinRequest
+
+	subscribers subscribingMembers
 	// startSequence is this replica's status sequence at its election.
 	startSequence uint64
 	// hasCommitted is set once an entry of this term is delivered, and with it all earlier entries.
@@ -95,7 +97,7 @@ func (n *Node) updateRole(isLeader bool) {
 	n.leadership = &leadership{
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
-		times: n.election.times,
+		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()
@@ -158,6 +160,7 @@ func (n *Node) tickPrimary() {
 	}
 	n.startRound()
 	n.continueTransfer()
+	n.probeSubscribers()
 	if n.now >= l.nextProbe {
 		l.nextProbe = n.now + n.directory.GetStatusInterval()
 		n.probeMembers()
@@ -176,7 +179,7 @@ func (n *Node) probeMembers() {
 	})
 	for _, member := range n.configuration.Membership.Members {
 		receiver := n.directory.GetPeer(member.Name)
-		if receiver != nil && !n.isReachable(member.VoterId) && !n.isReachable(member.LearnerId) {
+		if receiver != nil && !member.IsSubscriber && !n.isReachable(member.VoterId) && !n.isReachable(member.LearnerId) {
 			n.sendStatus(receiver, false)
 		}
 	}

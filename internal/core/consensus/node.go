@@ -128,6 +128,8 @@ type Node struct {
 	replacesMember    bool
 	storedGeneration  uint64
 	stopReason        error
+	// permitsSubscribers says that the cell has adopted state format 6.
+	permitsSubscribers bool
 	// restored is the configuration of a restored state, until the replica belongs to a cell.
 	restored *peerwire.Configuration
 }
@@ -198,6 +200,10 @@ func (n *Node) Step(name string, message *peerwire.PeerMessage) {
 	if sender == nil || message.CellId != n.CellID() {
 		return
 	}
+	if message.MemberReport != nil {
+		n.receiveMemberReport(name, message.MemberReport)
+		return
+	}
 	n.directory.RecordMessage(sender, message.FromId)
 	switch {
 	case message.Initialize != nil:
@@ -263,6 +269,7 @@ func (n *Node) raiseTerm(term uint64) {
 // Flush runs due timers and emits all pending effects.
 func (n *Node) Flush() {
 	n.releaseEarlyAppends()
+	n.maybeBecomeSubscriber()
 	if n.stopReason != nil {
 		return
 	}

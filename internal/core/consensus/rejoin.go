@@ -48,6 +48,9 @@ func (n *Node) maybeFinishRecovery() {
 // continueRecovery processes what a peer's status says about this replica.
 func (n *Node) continueRecovery(status *peerwire.PeerStatus, isFirstAnswer bool) {
 	self := FindMember(n.directory.Membership(), n.options.Name)
+	if self.GetIsSubscriber() {
+		return // maybeBecomeSubscriber keeps the data.
+	}
 	if self != nil && !raftconfig.HasRaftID(self, n.identity.RaftId) && n.progress.last.Index > 0 {
 		n.ReportDataLoss("membership version %d has replaced Raft ID %016x", n.directory.Membership().Version,
 			n.identity.RaftId)

@@ -48,6 +48,9 @@ func (n *Node) repairMember(member *peerwire.Member) {
 	status := n.directory.GetCurrentStatus(running)
 	updated := &peerwire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
 	switch {
+	case member.IsSubscriber:
+	case member.GatewayOnly && n.permitsSubscribers:
+		n.maybeConvertMember(member)
 	case status.GetPhase() != peerwire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 &&
 		!raftconfig.HasRaftID(member, running.RaftID):
 		if status.EchoSequence <= running.StartSequence {

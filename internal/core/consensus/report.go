@@ -10,6 +10,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// RemovedText is the problem of a member that an operator has removed.
+const RemovedText = "the replica was removed from the cell: stop it, or run `lockcell member add`"
+
 // Status returns the consensus fields of the replica's status.
 func (n *Node) Status() *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
@@ -32,6 +35,12 @@ func (n *Node) Status() *wire.ReplicaStatus {
 			entry.Answers = peerStatus.Phase != peerwire.Phase_PHASE_UNINITIALIZED
 		}
 		if n.leadership == nil {
+			continue
+		}
+		if member.IsSubscriber {
+			report := n.findMemberReport(member.Name)
+			entry.Reachable = report != nil || peerStatus.GetExpectsReply()
+			entry.CaughtUp, entry.LagEntries = report.GetIsReady(), report.GetLagEntries()
 			continue
 		}
 		raftID := member.VoterId
@@ -94,7 +103,7 @@ func (n *Node) describeProblem() string {
 	case n.rejoin.IsUninitialized():
 		return n.describeMissingCell()
 	case n.directory.Membership() != nil && FindMember(n.directory.Membership(), n.options.Name) == nil:
-		return "the replica was removed from the cell: stop it, or run `lockcell member add`"
+		return RemovedText
 	case n.isDiskStalled():
 		return wire.DiskStalledText
 	case n.leadership != nil && n.Primary() == "":

@@ -25,6 +25,9 @@ type Monitor struct {
 	isStale   bool
 }
 
+// NewMonitor returns a monitor that lags. Unlike the zero value, it is not stale after a first sample soon after now.
+func NewMonitor(now time.Duration) Monitor { return Monitor{sampledAt: now} }
+
 // Measure takes the member's progress. The member learns of commitIndex at least once in each reportInterval.
 func (m *Monitor) Measure(now time.Duration, appliedIndex, commitIndex uint64, reportInterval time.Duration) {
 	waited := now - m.sampledAt

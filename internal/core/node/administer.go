@@ -29,11 +29,11 @@ func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Resp
 	}})
 }
 
-// isSubscriberName reports whether name is registered, and is not also that of a Raft member. It requires a voter.
+// isSubscriberName reports whether name is that of a process with --role gateway, and not also that of a member. It requires a voter.
 func (n *Node) isSubscriberName(name string) bool {
 	return consensus.FindMember(n.Core().Membership(), name) == nil &&
 		slices.ContainsFunc(n.machine.GetSubscribers().Subscribers, func(s registry.Subscriber) bool {
-			return s.Name == name
+			return s.Name == name && !s.IsMember
 		})
 }
 

@@ -28,6 +28,9 @@ func (m Message) applyTo(n *Node) {
 		n.followHeartbeat(m.Peer, m.Body)
 	case m.Body.Subscription != nil:
 		n.replica.publisher.Subscribe(m.Peer, m.Body.CellId, m.Body.Subscription)
+		if core := n.Core(); core != nil {
+			core.ReportSubscription(m.Peer, m.Body.Subscription)
+		}
 	default:
 		n.replica.Member.Step(m.Peer, m.Body)
 	}

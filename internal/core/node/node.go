@@ -58,6 +58,8 @@ type Node struct {
 	lastCellID uint64
 	// minGeneration is the latest generation that this process has known.
 	minGeneration uint64
+	// wasRaftMember says that the latest replica was a voter or a learner.
+	wasRaftMember bool
 	// detachedHeartbeatAt is when a heartbeat last arrived while replica was nil.
 	detachedHeartbeatAt time.Duration
 

@@ -107,7 +107,11 @@ func (a Attach) applyTo(n *Node) {
 	n.setGenesis(a.Replica.Member.Genesis())
 	if core := n.Subscriber(); core != nil {
 		core.SetMinGeneration(n.minGeneration)
+		if n.wasRaftMember {
+			core.AssumeCaughtUp()
+		}
 	}
+	n.wasRaftMember = n.Core() != nil
 	n.effects.SetPeers(a.Replica.initialPeers)
 	n.replaceMachine(a.Machine)
 	n.Advance(n.now)

@@ -103,6 +103,7 @@ func (c *Core) FindChecksum(index uint64) (checksum uint64, found bool) {
 func (c *Core) Advance(now time.Duration) {
 	c.now = now
 	c.Node.Advance(now)
+	c.SetStateFormat(c.position.Format)
 	c.proposer.Advance(now)
 }
 

@@ -145,6 +145,12 @@ func LoadIdentity(disk Disk, initial *peerwire.Identity) (*peerwire.Identity, er
 	return identity, nil
 }
 
+// IsSubscribingMember reports whether disk belongs to a gateway-only member that has become a subscriber.
+func IsSubscribingMember(disk Disk) bool {
+	identity, _ := decodeIdentity(disk.Identity()) // Open reports the error.
+	return identity.GetMembership() != nil
+}
+
 func decodeIdentity(stored []byte) (*peerwire.Identity, error) {
 	identity := &peerwire.Identity{}
 	if err := identity.UnmarshalVT(stored); err != nil {

@@ -52,7 +52,9 @@ type Options struct {
 	PeerAddress, ClientAddress, HTTPAddress string
 	// Voters maps names to peer addresses, until a parent has sent the membership.
 	Voters map[string]string
-	Timing timing.Settings
+	// IsMember says that the process has no --role gateway. It requires replica.IsSubscribingMember.
+	IsMember bool
+	Timing   timing.Settings
 	// MaxSpoolBytes bounds the stored entries that are not applied, as during the transfer of a snapshot.
 	MaxSpoolBytes uint64
 	// RoutesDirectly sends commands and read-index requests to the primary and the voters, and not to the parent. That
@@ -76,6 +78,7 @@ type Core struct {
 	foreignCell   foreignCell
 
 	members      members
+	own          ownMember
 	registration registration
 	parents      topology.Selector
 	parent       topology.Parent
@@ -106,6 +109,10 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 	case message.CellId != c.identity.Genesis.GetCellId():
 	case status.GetSubscriberNonce() == c.stream.nonce:
 		c.receiveStatus(peer, status)
+	case message.Status.GetMembership() != nil:
+		c.receiveReportedMembership(message.Status.Membership)
+	case message.MemberProbe != nil:
+		c.answerProbe(peer, message.MemberProbe)
 	case message.LogPage != nil && peer == c.parent.Name:
 		c.receivePage(message.LogPage)
 	}

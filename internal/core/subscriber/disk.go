@@ -51,6 +51,7 @@ func Open(
 	}
 	c.resetState(position)
 	c.receiveConfiguration(&peerwire.StreamConfiguration{Index: position.Index, Encoded: position.Metadata}, 0)
+	c.followMembership(nil)
 	return c, machine, c.stopReason
 }
 

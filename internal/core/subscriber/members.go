@@ -59,8 +59,14 @@ func (c *Core) updateCandidates() {
 	for _, listed := range c.log.Directory().GetSubscribers() {
 		delete(addressByName, listed.Name) // An operator can list gateways among the peers.
 	}
-	for _, member := range c.members.configuration.GetMembership().GetMembers() {
-		if !member.GatewayOnly {
+	membership := c.getMembership()
+	if c.own.reported.GetVersion() > membership.GetVersion() {
+		membership = c.own.reported
+	}
+	for _, member := range membership.GetMembers() {
+		if member.GatewayOnly {
+			delete(addressByName, member.Name)
+		} else {
 			addressByName[member.Name] = member.PeerAddress
 		}
 	}

@@ -36,7 +36,7 @@ func (c *Core) maybeLoadSnapshot() {
 	load, status := &c.load, c.parent.Status
 	isEmpty := c.log.Last().Index == 0
 	switch lacksEntries := isEmpty || status.GetFirstIndex() > c.log.Last().Index+1; {
-	case !lacksEntries || !c.isParentServing() || c.parent.IsSilent || status.Confirmed == nil:
+	case !lacksEntries || !c.isParentServing() || c.parent.IsSilent || status.Confirmed == nil || c.isExcluded():
 		load.servedAt = c.now
 	case isEmpty || c.now-load.servedAt >= snapshotDelay:
 		c.options.Logger.Info("a snapshot is needed", "last_index", c.log.Last().Index, "parent", c.parent.Name)

@@ -58,6 +58,7 @@ func (c *Core) followStatus(status *peerwire.ParentStatus) {
 		c.receiveDirectory(status.Directory)
 	}
 	c.checkHistory(status)
+	c.followMembership(status.Confirmed)
 	c.receiveConfirmedState(status.Confirmed)
 }
 
@@ -122,8 +123,9 @@ func (c *Core) sendSubscriptions() {
 		subscription := &peerwire.Subscription{
 			Nonce: s.nonce, Sequence: s.sequence, ConfigurationChecksum: configurationChecksum,
 			DirectoryChecksum: c.log.Directory().GetChecksum(),
+			Generation:        c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
 		}
-		if name == c.parent.Name {
+		if name == c.parent.Name && !c.isExcluded() {
 			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
 			if c.storedLog.SizeBytesAfter(c.applied.Position().Index) <= c.options.MaxSpoolBytes {
 				subscription.StoredIndex = c.log.StoredIndex()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -19,14 +20,14 @@ func (c *Core) measureLag() {
 }
 
 func (c *Core) isStale() bool {
-	return !c.hasCaughtUp || c.load.isActive || c.lag.IsStale() || c.stopReason != nil
+	return !c.hasCaughtUp || c.load.isActive || c.lag.IsStale() || c.isExcluded() || c.stopReason != nil
 }
 
 func (c *Core) updateView() {
 	view := router.View{IsSubscriber: true, Stale: c.isStale(), StateFormat: c.applied.Position().Format}
 	view.Lagging = view.Stale || c.lag.IsLagging()
 	isSilent := c.parent.IsSilent && !defect.IsEnabled(defect.KeepStatusOfSilentParent)
-	if status := c.parent.Status; status != nil && !isSilent && c.stopReason == nil {
+	if status := c.parent.Status; status != nil && !isSilent && !c.isExcluded() && c.stopReason == nil {
 		view.Primary, view.Term, view.CreditBytes = status.Primary, status.Term, int(status.CreditBytes)
 		view.LeaseClock, view.StateFormat = time.Duration(status.LeaseClockNs), status.StateFormat
 		if c.options.RoutesDirectly {
@@ -60,29 +61,41 @@ func (c *Core) Status() *wire.ReplicaStatus {
 		Primary: c.view.Primary, Term: c.view.Term, CommitIndex: c.log.Last().Index,
 		AppliedIndex: position.Index, Revision: position.Revision, StateChecksum: position.Checksum,
 	}
-	isNameTaken := false
-	for _, member := range c.members.configuration.GetMembership().GetMembers() {
-		isNameTaken = isNameTaken || member.Name == c.options.Name
+	for _, member := range c.getMembership().GetMembers() {
 		status.Members = append(status.Members, &wire.MemberStatus{
 			Name: member.Name, PeerAddress: member.PeerAddress, GatewayOnly: member.GatewayOnly,
 			Voter: member.VoterId != 0 && member.LearnerId == 0,
 		})
 	}
-	switch {
-	case isNameTaken:
-		status.Problem = "a member of the cell has this --name: choose another, or run `lockcell member remove`"
-	case status.CellId == 0:
-		status.Role, status.Problem = wire.RoleUninitialized, c.describeMissingParent("no voter of a cell has answered")
-	case c.parent.Name == "" || c.parent.IsSilent:
-		status.Problem = c.describeMissingParent("no voter or relay that is current answers")
-	case c.load.isActive:
-		status.Role, status.Problem = wire.RoleRecovering, "the gateway is loading a snapshot"
-	case c.view.Primary == "":
-		status.Problem = "the parent " + c.parent.Name + " has no primary"
-	case c.view.Lagging:
-		status.Problem = "the gateway's state lags behind that of its parent " + c.parent.Name
+	if status.CellId == 0 {
+		status.Role = wire.RoleUninitialized
+	} else if c.load.isActive {
+		status.Role = wire.RoleRecovering
 	}
+	status.Problem = c.describeProblem()
 	status.Ready = status.Problem == ""
 	c.addRegistrationCondition(status)
 	return status
+}
+
+// describeProblem returns why the subscriber is not ready, or "".
+func (c *Core) describeProblem() string {
+	switch namesake := consensus.FindMember(c.getMembership(), c.options.Name); {
+	case c.isExcluded():
+		return c.own.exclusion
+	case namesake != nil && !namesake.IsSubscriber:
+		return "a member of the cell has this --name: choose another, or run `lockcell member remove`"
+	case c.identity.Genesis == nil:
+		return c.describeMissingParent("no voter of a cell has answered")
+	case c.parent.Name == "" || c.parent.IsSilent:
+		return c.describeMissingParent("no primary: no voter or relay that is current answers")
+	case c.load.isActive:
+		return "the gateway is loading a snapshot"
+	case c.view.Primary == "":
+		return "the parent " + c.parent.Name + " has no primary"
+	case c.view.Lagging:
+		return "the gateway's state lags behind that of its parent " + c.parent.Name
+	default:
+		return ""
+	}
 }

@@ -22,11 +22,14 @@ func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *p
 	}
 	directory := &peerwire.TreeDirectory{}
 	for _, s := range listing.Subscribers {
-		if members.FindMember(s.Name) != nil {
+		member := members.FindMember(s.Name)
+		if member == nil && s.IsMember || member != nil && !member.GatewayOnly {
 			continue
 		}
+		// The registration supersedes the addresses that a gateway-only member has advertised as a learner.
+		clients.Members = slices.DeleteFunc(clients.Members, func(m *wire.MemberAddresses) bool { return m == member })
 		directory.Subscribers = append(directory.Subscribers, &logwire.Registration{
-			Name: s.Name, Zone: s.Zone, IsReady: s.IsReady,
+			Name: s.Name, Zone: s.Zone, IsReady: s.IsReady, IsMember: s.IsMember,
 			PeerAddress: s.PeerAddress, ClientAddress: s.ClientAddress, HttpAddress: s.HttpAddress,
 		})
 		if s.IsReady {

@@ -173,8 +173,11 @@ type PeerMessage struct {
 	IsForChild bool `protobuf:"varint,94,opt,name=is_for_child,json=isForChild,proto3" json:"is_for_child,omitempty"`
 	// The first message of a stream that a subscriber has dialed.
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,95,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From the primary to a member that is a subscriber, and back.
+	MemberProbe   *MemberProbe  `protobuf:"bytes,110,opt,name=member_probe,json=memberProbe,proto3" json:"member_probe,omitempty"`
+	MemberReport  *MemberReport `protobuf:"bytes,111,opt,name=member_report,json=memberReport,proto3" json:"member_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -375,6 +378,134 @@ func (x *PeerMessage) GetSnapshotRequest() *SnapshotRequest {
 	return nil
 }
 
+func (x *PeerMessage) GetMemberProbe() *MemberProbe {
+	if x != nil {
+		return x.MemberProbe
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetMemberReport() *MemberReport {
+	if x != nil {
+		return x.MemberReport
+	}
+	return nil
+}
+
+type MemberProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address to which the probe was sent.
+	PeerAddress   string `protobuf:"bytes,1,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberProbe) Reset() {
+	*x = MemberProbe{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberProbe) ProtoMessage() {}
+
+func (x *MemberProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberProbe.ProtoReflect.Descriptor instead.
+func (*MemberProbe) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberProbe) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *MemberProbe) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+type MemberReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReady bool                   `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// The entries up to MemberProbe.commit_index that the sender has not received.
+	LagEntries        uint64 `protobuf:"varint,2,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	MembershipVersion uint64 `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MemberReport) Reset() {
+	*x = MemberReport{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberReport) ProtoMessage() {}
+
+func (x *MemberReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
+func (*MemberReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberReport) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *MemberReport) GetLagEntries() uint64 {
+	if x != nil {
+		return x.LagEntries
+	}
+	return 0
+}
+
+func (x *MemberReport) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
 // Subscription asks a parent for its status, and optionally for its log. A subscriber repeats it, and a parent
 // forgets a subscriber that has stopped doing so.
 type Subscription struct {
@@ -395,13 +526,16 @@ type Subscription struct {
 	HasConnectionBacklog bool `protobuf:"varint,8,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
 	// That of the subscriber's TreeDirectory.
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
+	Generation    uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	IsMember      bool   `protobuf:"varint,21,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +547,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +560,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Subscription) GetNonce() uint64 {
@@ -492,6 +626,20 @@ func (x *Subscription) GetDirectoryChecksum() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Subscription) GetIsMember() bool {
+	if x != nil {
+		return x.IsMember
+	}
+	return false
+}
+
 // ParentStatus is a parent's heartbeat.
 type ParentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -527,7 +675,7 @@ type ParentStatus struct {
 
 func (x *ParentStatus) Reset() {
 	*x = ParentStatus{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +687,7 @@ func (x *ParentStatus) String() string {
 func (*ParentStatus) ProtoMessage() {}
 
 func (x *ParentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +700,7 @@ func (x *ParentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentStatus.ProtoReflect.Descriptor instead.
 func (*ParentStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParentStatus) GetSubscriberNonce() uint64 {
@@ -680,7 +828,7 @@ type TreeDirectory struct {
 
 func (x *TreeDirectory) Reset() {
 	*x = TreeDirectory{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +840,7 @@ func (x *TreeDirectory) String() string {
 func (*TreeDirectory) ProtoMessage() {}
 
 func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +853,7 @@ func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeDirectory.ProtoReflect.Descriptor instead.
 func (*TreeDirectory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TreeDirectory) GetClients() *wire.MemberDirectory {
@@ -741,7 +889,7 @@ type ConfirmedState struct {
 
 func (x *ConfirmedState) Reset() {
 	*x = ConfirmedState{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +901,7 @@ func (x *ConfirmedState) String() string {
 func (*ConfirmedState) ProtoMessage() {}
 
 func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +914,7 @@ func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedState.ProtoReflect.Descriptor instead.
 func (*ConfirmedState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmedState) GetIndex() uint64 {
@@ -801,7 +949,7 @@ type StreamConfiguration struct {
 
 func (x *StreamConfiguration) Reset() {
 	*x = StreamConfiguration{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +961,7 @@ func (x *StreamConfiguration) String() string {
 func (*StreamConfiguration) ProtoMessage() {}
 
 func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +974,7 @@ func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamConfiguration.ProtoReflect.Descriptor instead.
 func (*StreamConfiguration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamConfiguration) GetIndex() uint64 {
@@ -856,7 +1004,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1016,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1029,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogPage) GetStreamId() uint64 {
@@ -916,7 +1064,7 @@ type StreamEntry struct {
 
 func (x *StreamEntry) Reset() {
 	*x = StreamEntry{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1076,7 @@ func (x *StreamEntry) String() string {
 func (*StreamEntry) ProtoMessage() {}
 
 func (x *StreamEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1089,7 @@ func (x *StreamEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntry.ProtoReflect.Descriptor instead.
 func (*StreamEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamEntry) GetTerm() uint64 {
@@ -969,7 +1117,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1129,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1142,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRequest) GetCellId() uint64 {
@@ -1037,7 +1185,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1197,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1210,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1167,7 +1315,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1327,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1340,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fence) GetRaftId() uint64 {
@@ -1222,7 +1370,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1382,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1395,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ColdStart) GetTerm() uint64 {
@@ -1281,7 +1429,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1441,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1454,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1335,7 +1483,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1495,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1508,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1441,7 +1589,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1601,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1614,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -1656,7 +1804,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1816,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1829,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -1781,7 +1929,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1941,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1954,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1840,7 +1988,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2000,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2013,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -1944,7 +2092,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2104,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2117,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -2208,7 +2356,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2368,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2381,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -2327,7 +2475,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2487,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2500,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -2395,7 +2543,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2555,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2568,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -2448,7 +2596,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2608,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2621,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -2512,7 +2660,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2672,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2685,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Admission) GetName() string {
@@ -2582,7 +2730,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2742,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2755,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -2640,14 +2788,16 @@ type Member struct {
 	// The Raft ID that replaces voter_id once it has caught up.
 	LearnerId uint64 `protobuf:"fixed64,4,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
 	// The learner is never promoted, so voter_id stays 0.
-	GatewayOnly   bool `protobuf:"varint,5,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	GatewayOnly bool `protobuf:"varint,5,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	// The gateway-only member follows the log as a subscriber, so learner_id stays 0 too. Needs state format 6.
+	IsSubscriber  bool `protobuf:"varint,6,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2809,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2822,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetName() string {
@@ -2710,6 +2860,13 @@ func (x *Member) GetGatewayOnly() bool {
 	return false
 }
 
+func (x *Member) GetIsSubscriber() bool {
+	if x != nil {
+		return x.IsSubscriber
+	}
+	return false
+}
+
 // Membership is the context of every configuration change.
 type Membership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2726,7 +2883,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2895,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2908,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -2810,7 +2967,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2979,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2992,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -2910,7 +3067,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3079,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3092,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -3010,14 +3167,16 @@ type Identity struct {
 	Genesis  *Genesis   `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	Disputes []*Dispute `protobuf:"bytes,4,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	// The data directory belongs to a subscriber. Its log holds no votes, and raft_id is unused.
-	IsSubscriber  bool `protobuf:"varint,5,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
+	IsSubscriber bool `protobuf:"varint,5,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
+	// Set if this membership, and not --role, has made the process a subscriber.
+	Membership    *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3188,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3201,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Identity) GetName() string {
@@ -3080,6 +3239,13 @@ func (x *Identity) GetIsSubscriber() bool {
 	return false
 }
 
+func (x *Identity) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 // Dispute records that a voter reported other state checksums for the entries from first_index to last_index.
 type Dispute struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3094,7 +3260,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3272,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3285,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -3155,8 +3321,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x92\n" +
-	"\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x8f\v\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3186,7 +3351,17 @@ const file_peer_proto_rawDesc = "" +
 	"\blog_page\x18] \x01(\v2\x14.lockcell.v1.LogPageR\alogPage\x12 \n" +
 	"\fis_for_child\x18^ \x01(\bR\n" +
 	"isForChild\x12G\n" +
-	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\"\xee\x02\n" +
+	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\x12;\n" +
+	"\fmember_probe\x18n \x01(\v2\x18.lockcell.v1.MemberProbeR\vmemberProbe\x12>\n" +
+	"\rmember_report\x18o \x01(\v2\x19.lockcell.v1.MemberReportR\fmemberReport\"S\n" +
+	"\vMemberProbe\x12!\n" +
+	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12!\n" +
+	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\"y\n" +
+	"\fMemberReport\x12\x19\n" +
+	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
+	"\vlag_entries\x18\x02 \x01(\x04R\n" +
+	"lagEntries\x12-\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xab\x03\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3196,7 +3371,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x124\n" +
 	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\x12-\n" +
-	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\"\xa3\x05\n" +
+	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tis_member\x18\x15 \x01(\bR\bisMember\"\xa3\x05\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
@@ -3399,14 +3578,15 @@ const file_peer_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12:\n" +
 	"\x19excludes_earlier_releases\x18\x03 \x01(\bR\x17excludesEarlierReleases\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9c\x01\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc1\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
 	"\bvoter_id\x18\x03 \x01(\x06R\avoterId\x12\x1d\n" +
 	"\n" +
 	"learner_id\x18\x04 \x01(\x06R\tlearnerId\x12!\n" +
-	"\fgateway_only\x18\x05 \x01(\bR\vgatewayOnly\"\xbb\x01\n" +
+	"\fgateway_only\x18\x05 \x01(\bR\vgatewayOnly\x12#\n" +
+	"\ris_subscriber\x18\x06 \x01(\bR\fisSubscriber\"\xbb\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
@@ -3441,13 +3621,16 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\x06R\vancestorIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
-	"generation\"\xbe\x01\n" +
+	"generation\"\xf7\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
 	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x120\n" +
 	"\bdisputes\x18\x04 \x03(\v2\x14.lockcell.v1.DisputeR\bdisputes\x12#\n" +
-	"\ris_subscriber\x18\x05 \x01(\bR\fisSubscriber\"\x82\x01\n" +
+	"\ris_subscriber\x18\x05 \x01(\bR\fisSubscriber\x127\n" +
+	"\n" +
+	"membership\x18\x06 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
+	"membership\"\x82\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -3480,109 +3663,114 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
-	(*Subscription)(nil),         // 3: lockcell.v1.Subscription
-	(*ParentStatus)(nil),         // 4: lockcell.v1.ParentStatus
-	(*TreeDirectory)(nil),        // 5: lockcell.v1.TreeDirectory
-	(*ConfirmedState)(nil),       // 6: lockcell.v1.ConfirmedState
-	(*StreamConfiguration)(nil),  // 7: lockcell.v1.StreamConfiguration
-	(*LogPage)(nil),              // 8: lockcell.v1.LogPage
-	(*StreamEntry)(nil),          // 9: lockcell.v1.StreamEntry
-	(*SnapshotRequest)(nil),      // 10: lockcell.v1.SnapshotRequest
-	(*RaftMessage)(nil),          // 11: lockcell.v1.RaftMessage
-	(*Fence)(nil),                // 12: lockcell.v1.Fence
-	(*ColdStart)(nil),            // 13: lockcell.v1.ColdStart
-	(*LogPosition)(nil),          // 14: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),            // 15: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),            // 16: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),       // 17: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 18: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 19: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 20: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 21: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 22: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 23: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 24: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 25: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 26: lockcell.v1.PeerHello
-	(*Member)(nil),               // 27: lockcell.v1.Member
-	(*Membership)(nil),           // 28: lockcell.v1.Membership
-	(*Configuration)(nil),        // 29: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 30: lockcell.v1.Genesis
-	(*Identity)(nil),             // 31: lockcell.v1.Identity
-	(*Dispute)(nil),              // 32: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 33: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 34: lockcell.v1.MemberDirectory
-	(*logwire.Registration)(nil), // 35: lockcell.v1.Registration
-	(logwire.DiskPressure)(0),    // 36: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 37: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 38: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 39: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 40: lockcell.v1.Response
+	(*MemberProbe)(nil),          // 3: lockcell.v1.MemberProbe
+	(*MemberReport)(nil),         // 4: lockcell.v1.MemberReport
+	(*Subscription)(nil),         // 5: lockcell.v1.Subscription
+	(*ParentStatus)(nil),         // 6: lockcell.v1.ParentStatus
+	(*TreeDirectory)(nil),        // 7: lockcell.v1.TreeDirectory
+	(*ConfirmedState)(nil),       // 8: lockcell.v1.ConfirmedState
+	(*StreamConfiguration)(nil),  // 9: lockcell.v1.StreamConfiguration
+	(*LogPage)(nil),              // 10: lockcell.v1.LogPage
+	(*StreamEntry)(nil),          // 11: lockcell.v1.StreamEntry
+	(*SnapshotRequest)(nil),      // 12: lockcell.v1.SnapshotRequest
+	(*RaftMessage)(nil),          // 13: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 14: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 15: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 16: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 17: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 18: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 19: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 20: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 21: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 22: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 23: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 24: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 25: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 26: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 27: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 28: lockcell.v1.PeerHello
+	(*Member)(nil),               // 29: lockcell.v1.Member
+	(*Membership)(nil),           // 30: lockcell.v1.Membership
+	(*Configuration)(nil),        // 31: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 32: lockcell.v1.Genesis
+	(*Identity)(nil),             // 33: lockcell.v1.Identity
+	(*Dispute)(nil),              // 34: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 35: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 36: lockcell.v1.MemberDirectory
+	(*logwire.Registration)(nil), // 37: lockcell.v1.Registration
+	(logwire.DiskPressure)(0),    // 38: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 39: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 40: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 41: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 42: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	11, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	16, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	17, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	20, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	30, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	33, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	23, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	24, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	34, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	21, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	21, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	18, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	22, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	3,  // 13: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
-	4,  // 14: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
-	8,  // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
-	10, // 16: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
-	6,  // 17: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	7,  // 18: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	30, // 19: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	5,  // 20: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
-	34, // 21: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
-	35, // 22: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
-	14, // 23: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	9,  // 24: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	15, // 25: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 26: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	12, // 27: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	14, // 28: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	13, // 29: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	14, // 30: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	19, // 31: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	36, // 32: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	19, // 33: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	36, // 34: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 35: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 36: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	25, // 37: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	28, // 38: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	13, // 39: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	30, // 40: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	37, // 41: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	38, // 42: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	39, // 43: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	40, // 44: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	14, // 45: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	27, // 46: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	28, // 47: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	13, // 48: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	25, // 49: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	28, // 50: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	30, // 51: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	32, // 52: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	13, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	18, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	19, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	22, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	32, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	35, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	25, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	26, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	36, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	23, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	23, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	20, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	24, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	5,  // 13: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
+	6,  // 14: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
+	10, // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	12, // 16: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
+	3,  // 17: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
+	4,  // 18: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
+	8,  // 19: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	9,  // 20: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	32, // 21: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	7,  // 22: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	36, // 23: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	37, // 24: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	16, // 25: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	11, // 26: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	17, // 27: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 28: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	14, // 29: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	16, // 30: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	15, // 31: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	16, // 32: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	21, // 33: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	38, // 34: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	21, // 35: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	38, // 36: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 37: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 38: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	27, // 39: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	30, // 40: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	15, // 41: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	32, // 42: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	39, // 43: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	40, // 44: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	41, // 45: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	42, // 46: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	16, // 47: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	29, // 48: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	30, // 49: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	15, // 50: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	27, // 51: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	30, // 52: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	32, // 53: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	34, // 54: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	30, // 55: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3590,15 +3778,15 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,7 +85,7 @@ func (s *simulation) sendOnce(gateway *host, request *wire.Request) *operation {
 // a master lease of an earlier term gives a stale read.
 func (s *simulation) readFromDeposedPrimaries(term uint64) {
 	for _, h := range s.hosts {
-		if e := h.getEngine(); e != nil && e.core.IsPrimary() && e.core.Term() < term {
+		if e := h.getEngine(); e.isPrimary() && e.core.Term() < term {
 			s.countState("read sent to a deposed primary")
 			h.process.submit(s.model.beginOperation(newGetRequest(filePaths[0])).request, func(*wire.Response) {})
 		}

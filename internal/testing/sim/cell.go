@@ -44,7 +44,7 @@ func (s *simulation) startCell(chosen settings) {
 // findPrimary returns the running primary with the highest term, or nil.
 func (s *simulation) findPrimary() (primary *host) {
 	for _, h := range s.hosts {
-		if e := h.getEngine(); e != nil && e.core.IsPrimary() && (primary == nil || e.core.Term() > primary.getEngine().core.Term()) {
+		if e := h.getEngine(); e.isPrimary() && (primary == nil || e.core.Term() > primary.getEngine().core.Term()) {
 			primary = h
 		}
 	}

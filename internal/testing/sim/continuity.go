@@ -31,7 +31,7 @@ func (s *simulation) confirmCurrentDisks() {
 		return
 	}
 	for _, h := range s.hosts {
-		if e := h.getEngine(); e != nil && !h.disk.isRolledBack && e.core.NeedsConfirmation() {
+		if e := h.getEngine(); e != nil && e.core != nil && !h.disk.isRolledBack && e.core.NeedsConfirmation() {
 			s.countState("an operator confirmed a disk")
 			e.postToCore(func(core *replica.Core) {
 				_ = core.ConfirmDisk(&wire.ConfirmDisk{AcceptDataLoss: true}) // The next poll repeats it.

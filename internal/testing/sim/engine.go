@@ -78,7 +78,7 @@ func openEngine(p *process) (*engine, error) {
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
 	open := func() (node.Attach, error) { return node.OpenVoter(h.disk, options, e, h.readClock) }
-	if h.isGateway {
+	if h.isGateway || replica.IsSubscribingMember(h.disk) {
 		open = func() (node.Attach, error) { return gatewayEngine{e}.open(options.Options) }
 	}
 	opened, err := open()
@@ -89,6 +89,9 @@ func openEngine(p *process) (*engine, error) {
 	e.subscriber = opened.Replica.Subscriber
 	return e, nil
 }
+
+// isPrimary accepts a nil e.
+func (e *engine) isPrimary() bool { return e != nil && e.core != nil && e.core.IsPrimary() }
 
 func (e *engine) postToCore(run func(*replica.Core)) {
 	e.process.post(node.CoreFunc{Replica: e.replica, Run: run})

@@ -31,6 +31,9 @@ func (e gatewayEngine) open(voter consensus.Options) (node.Attach, error) {
 		MaxSpoolBytes: cmp.Or(s.maxSpoolBytes, math.MaxUint64), RoutesDirectly: s.routesDirectly,
 		Random: voter.Random, Logger: voter.Logger,
 	}
+	if !e.host.isGateway {
+		options.IsMember, options.Voters, options.PeerAddress = true, voter.Peers, voter.Peers[voter.Name]
+	}
 	return node.OpenSubscriber(e.disk, options, e, e.host.readClock)
 }
 

@@ -8,19 +8,18 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-func (s *simulation) addGatewayOnlyMembers(count int) []*host {
-	s.addHosts(count)
-	added := s.hosts[len(s.hosts)-count:]
-	for _, h := range added {
-		h.start()
-		s.requireSuccess(s.sendOnce(s.hosts[0], newAddRequest(h, true)))
+// runGatewayOnlyScript is runScript with state format 5, in which gateway-only members are learners, and then with the
+// newest format, in which they are subscribers.
+func runGatewayOnlyScript(t *testing.T, chosen settings, script func(s *simulation, voters []*host)) {
+	t.Helper()
+	for _, withholdsUpgrade := range []bool{true, false} {
+		chosen.withholdsUpgrade = withholdsUpgrade
+		runScript(t, chosen, script)
 	}
-	s.waitUntilHealthy()
-	return added
 }
 
 func TestGatewayOnlyMembersAreNoPartOfAQuorum(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, voters []*host) {
+	runGatewayOnlyScript(t, newSettings(3), func(s *simulation, voters []*host) {
 		gateways := s.addGatewayOnlyMembers(3)
 		s.writeFile(gateways[0])
 
@@ -38,7 +37,7 @@ func TestGatewayOnlyMembersAreNoPartOfAQuorum(t *testing.T) {
 
 func TestRestartingGatewayOnlyMemberDoesNotDelayAColdStart(t *testing.T) {
 	for voterCount, timeout := range map[int]time.Duration{4: 2700 * time.Millisecond, 5: time.Second} {
-		runScript(t, newSettings(5), func(s *simulation, voters []*host) {
+		runGatewayOnlyScript(t, newSettings(5), func(s *simulation, voters []*host) {
 			restarting := s.addGatewayOnlyMembers(2)[0]
 			cutPowerOfHosts(s.hosts...)
 			startHosts(voters[:voterCount]...)
@@ -52,7 +51,7 @@ func TestRestartingGatewayOnlyMemberDoesNotDelayAColdStart(t *testing.T) {
 }
 
 func TestGatewayOnlyMemberNeverBecomesAVoter(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, voters []*host) {
+	runGatewayOnlyScript(t, newSettings(3), func(s *simulation, voters []*host) {
 		gateway := s.addGatewayOnlyMembers(1)[0]
 		for _, request := range []*wire.Request{
 			newAddRequest(gateway, false), newAddRequest(voters[1], true),
@@ -66,6 +65,6 @@ func TestGatewayOnlyMemberNeverBecomesAVoter(t *testing.T) {
 		gateway.restartOnEmptyDisk()
 		s.waitUntilHealthy()
 		s.runFor(time.Second)
-		s.requireTrue(gateway.getEngine().core.Status().Role == wire.RoleGatewayOnly, "the repaired member is gateway-only")
+		s.requireTrue(gateway.getEngine().getStatus().Role == wire.RoleGatewayOnly, "the repaired member is gateway-only")
 	})
 }

@@ -96,7 +96,7 @@ func (s *simulation) canDecideDispute(index uint64) bool {
 	var witnesses []*engine
 	for _, h := range s.listMembers() {
 		e := h.getEngine()
-		if e == nil || e.disk.divergedIndex != 0 || !e.core.IsVoter(e.disk.getRaftID()) {
+		if e == nil || e.core == nil || e.disk.divergedIndex != 0 || !e.core.IsVoter(e.disk.getRaftID()) {
 			continue
 		}
 		if slices.ContainsFunc(witnesses, func(other *engine) bool {

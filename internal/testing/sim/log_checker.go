@@ -223,6 +223,9 @@ func (c *logChecker) checkGatewayOnlyMembers(next *peerwire.Membership, raftConf
 			continue
 		}
 		s.countState("membership with a gateway-only member")
+		if member.IsSubscriber && (member.LearnerId != 0 || c.reference.Position().Format < wire.StateFormat6) {
+			s.failf("invalid subscriber", "member %v with state format %d", member, c.reference.Position().Format)
+		}
 		if member.VoterId != 0 || member.LearnerId != 0 && !slices.Contains(raftConfiguration.Learners, member.LearnerId) {
 			s.failf("gateway-only member votes", "member %v in configuration %v", member, raftConfiguration)
 		}

@@ -101,7 +101,7 @@ func TestRemovedVoterReportsNoClone(t *testing.T) {
 // A member without a primary cannot know whether a restore has replaced its cell. The checkers allow only one cell.
 func TestGatewayOnlyMemberWithoutAPrimaryGivesNoReplicaItsCell(t *testing.T) {
 	for _, isListed := range []bool{false, true} {
-		runScript(t, newSettings(3), func(s *simulation, voters []*host) {
+		runGatewayOnlyScript(t, newSettings(3), func(s *simulation, voters []*host) {
 			survivor, emptied := s.addGatewayOnlyMembers(1)[0], voters[1]
 			if isListed {
 				emptied.peers = survivor.peers
@@ -136,8 +136,16 @@ func TestEmptyReplicaWithStalePeersJoinsOnceTheCellHasAPrimary(t *testing.T) {
 }
 
 func TestMemberThatReachesOneEmptyVoterPreventsANewCell(t *testing.T) {
+	t.Run("learner", func(t *testing.T) { requireSurvivorPreventsANewCell(t, true) })
+	t.Run("subscriber", func(t *testing.T) { requireSurvivorPreventsANewCell(t, false) })
+}
+
+func requireSurvivorPreventsANewCell(t *testing.T, withholdsUpgrade bool) {
+	t.Helper()
 	requireScenario(t, func(s *simulation) {
-		s.startHealthyCell(newSettings(3))
+		chosen := newSettings(3)
+		chosen.withholdsUpgrade = withholdsUpgrade
+		s.startHealthyCell(chosen)
 		survivor, voters := s.addGatewayOnlyMembers(1)[0], s.hosts[:3]
 		cutPowerOfHosts(voters...)
 		s.runFor(time.Second)

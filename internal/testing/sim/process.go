@@ -102,7 +102,7 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 		e.contacts.now = max(e.contacts.now, now)
 	}
 	for _, input := range inputs {
-		if message, ok := input.(node.Message); ok && p.getAttachedEngine() != nil && !p.host.isGateway {
+		if message, ok := input.(node.Message); ok && p.getAttachedEngine() != nil && p.engine.core != nil {
 			sender := p.simulation.findHost(message.Peer)
 			p.engine.contacts.recordReceipt(sender, message.Body)
 			p.engine.recordWitness(sender, message.Body)
@@ -114,7 +114,7 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 	if cause := p.stopCause; cause != nil {
 		p.stopCause = nil
 		p.stopEngine(cause)
-	} else if e := p.getAttachedEngine(); e != nil && p.host.isGateway {
+	} else if e := p.getAttachedEngine(); e != nil && e.subscriber != nil {
 		gatewayEngine{e}.finishRound(now)
 	} else if e != nil {
 		e.finishRound(now)
@@ -163,7 +163,7 @@ func (p *process) startEngine() {
 	p.engine = e
 	p.prepareMachine(e.machine)
 	p.post(node.Attach{Replica: e.replica, Machine: e.machine})
-	if !p.host.isGateway && len(p.simulation.gateways) > 0 {
+	if e.core != nil && len(p.simulation.gateways) > 0 {
 		p.host.setMemberDirectory()
 	}
 }
@@ -211,6 +211,9 @@ func (p *process) prepareMachine(machine *state.Machine) {
 }
 
 func (p *process) Send(peer string, message *peerwire.PeerMessage) {
+	if p.simulation.withholdsUpgrade {
+		reportFormat5(message)
+	}
 	if message.RelayRequest != nil {
 		p.simulation.countState("relayed a request")
 	}
@@ -219,7 +222,7 @@ func (p *process) Send(peer string, message *peerwire.PeerMessage) {
 	}
 	// A member needs no address for a gateway, because it answers on the connection that the gateway has dialed.
 	address, receiver := p.addressByName[peer], cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer))
-	if receiver.isGateway || address != "" && (!p.simulation.routesByAddress || receiver.peers[peer] == address) {
+	if receiver.isGateway || message.IsForChild || address != "" && (!p.simulation.routesByAddress || receiver.peers[peer] == address) {
 		p.simulation.network.send(p.host, receiver, message)
 	}
 }

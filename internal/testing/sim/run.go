@@ -106,6 +106,10 @@ func (s *simulation) checkRecovery() {
 	for _, h := range s.listMembers() {
 		// An operator's request from the time of the faults can still remove h.
 		isRemoved := func() bool { return !slices.Contains(s.listMembers(), h) }
+		if h.isSubscriber() {
+			s.checkGatewayRecovery(h)
+			continue
+		}
 		write, read := s.sendOnce(h, s.newPutRequest(filePaths[0])), s.sendOnce(h, newGetRequest(filePaths[0]))
 		s.waitUntil("every member serves requests", func() bool {
 			return isRemoved() || write.outcome == clientcore.Succeeded && read.response.GetRevision() != 0
@@ -113,7 +117,9 @@ func (s *simulation) checkRecovery() {
 		s.waitUntil("every member applies the whole log", func() bool {
 			return isRemoved() || h.getEngine() != nil && h.getEngine().machine.Position().Index == s.log.getLastIndex()
 		})
-		if !isRemoved() {
+		if h.isSubscriber() { // It has become one meanwhile.
+			s.checkGatewayRecovery(h)
+		} else if !isRemoved() {
 			s.log.checkDigest(h.getEngine())
 		}
 	}

@@ -144,4 +144,4 @@ func (h *host) restartOnEmptyDisk() {
 	h.start()
 }
 
-func (h *host) isPrimary() bool { return h.getEngine() != nil && h.getEngine().core.IsPrimary() }
+func (h *host) isPrimary() bool { return h.getEngine().isPrimary() }

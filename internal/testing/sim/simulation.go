@@ -70,6 +70,8 @@ type settings struct {
 	keepsMessageOrder bool
 	// routesByAddress drops a message unless it is sent to the address that its receiver has for itself.
 	routesByAddress bool
+	// withholdsUpgrade makes every member report that it supports only state format 5.
+	withholdsUpgrade bool
 	// usesFiles runs the production log and state store; see files.go.
 	usesFiles     bool
 	gatewayLimits gateway.Limits

@@ -55,7 +55,11 @@ func (h *host) findParent() *host {
 // refuses requests. It also stores a new configuration only with the first entry after it has learned of it.
 func (s *simulation) checkGatewayRecovery(h *host) {
 	var write, read *operation
+	isRemoved := func() bool { return !slices.Contains(s.listServingHosts(), h) }
 	s.waitUntil("every gateway serves requests and applies the whole log", func() bool {
+		if isRemoved() {
+			return true
+		}
 		if !h.isReady() || write != nil && (write.outcome == clientcore.Pending || read.outcome == clientcore.Pending) {
 			return false
 		}
@@ -67,12 +71,14 @@ func (s *simulation) checkGatewayRecovery(h *host) {
 		write, read = s.sendOnce(h, s.newPutRequest(filePaths[0])), s.sendOnce(h, newGetRequest(filePaths[0]))
 		return false
 	})
-	s.log.checkDigest(h.getEngine())
+	if !isRemoved() {
+		s.log.checkDigest(h.getEngine())
+	}
 }
 
 func (s *simulation) countReadyRegistrations() (count int) {
 	for _, registered := range s.log.reference.GetSubscribers().Subscribers {
-		if registered.IsReady {
+		if registered.IsReady && !registered.IsMember {
 			count++
 		}
 	}

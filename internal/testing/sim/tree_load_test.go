@@ -36,7 +36,7 @@ func (s *simulation) measureTreeLoad(load treeLoad) (traffic treeTraffic) {
 	chosen.linkLatency, chosen.cachesWholeLog = time.Millisecond, true
 	chosen.clientWeight = referenceWorkerCount / clientCount
 	chosen.zoneCount, chosen.zoneLatency = load.zoneCount, time.Millisecond/2
-	chosen.routesDirectly = load.routesDirectly
+	chosen.routesDirectly, chosen.withholdsUpgrade = load.routesDirectly, load.usesLearners
 	s.startHealthyCell(chosen)
 	if load.usesLearners {
 		s.clientEndpoints = s.addGatewayOnlyMembers(load.gatewayCount)

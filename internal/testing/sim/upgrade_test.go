@@ -34,15 +34,6 @@ func TestNewCellStartsWithTheNewestFormat(t *testing.T) {
 
 func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
-		reportFormat5 := func(message *peerwire.PeerMessage) bool {
-			if message.Status != nil {
-				message.Status.SupportedStateFormat = wire.StateFormat5
-			}
-			if message.HeartbeatReply != nil {
-				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5
-			}
-			return false
-		}
 		s.dropMessages(reportFormat5, nil)
 		s.startHealthyCell(newSettings(2))
 		hosts := s.listHostsFromPrimary()
@@ -60,15 +51,7 @@ func TestUpgradeAwaitsTheEndOfAnEarlierReleasesRemoval(t *testing.T) {
 
 func TestStatusNamesAMemberThatCannotReadTheCellsFormat(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
-		s.dropMessages(func(message *peerwire.PeerMessage) bool {
-			if message.Status != nil {
-				message.Status.SupportedStateFormat = wire.StateFormat5
-			}
-			if message.HeartbeatReply != nil {
-				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5
-			}
-			return false
-		}, hosts[1])
+		s.dropMessages(reportFormat5, hosts[1])
 		s.runFor(3 * time.Second)
 		conditions := s.findPrimary().getEngine().core.Status().Conditions
 		s.requireTrue(strings.Contains(fmt.Sprint(conditions), "this release: "+hosts[1].name), "the status names it")

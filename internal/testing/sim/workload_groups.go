@@ -77,7 +77,7 @@ func (s *simulation) startPlanners(hasPlanner map[*process]bool) {
 
 func (p *process) runPlanner(shardPlanner *planner.Planner) {
 	s, repeat := p.simulation, func() { p.runPlanner(shardPlanner) }
-	if e := p.getAttachedEngine(); e != nil && e.core.IsPrimary() {
+	if e := p.getAttachedEngine(); e.isPrimary() {
 		if requests := shardPlanner.Plan(p.machine); len(requests) > 0 { // There is one group.
 			s.schedule(&p.tasks, s.drawWakeupLatency(), func() {
 				p.submit(s.model.beginOperation(requests[0]).request, func(*wire.Response) { s.schedule(&p.tasks, 0, repeat) })

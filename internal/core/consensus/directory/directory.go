@@ -18,7 +18,8 @@ const nonMemberLifetime = 10 * time.Second
 // Peer is what this replica knows about another. Only the Directory changes its fields, except State.
 type Peer[S any] struct {
 	Name, Address string
-	IsGatewayOnly bool
+	// IsGatewayOnly and IsSubscriber are as in peerwire.Member.
+	IsGatewayOnly, IsSubscriber bool
 	// RaftID is the sender of the peer's latest message.
 	RaftID uint64
 	// Status is the peer's latest status, received from statusRaftID at statusAt; nil before the first.
@@ -146,7 +147,8 @@ func (d *Directory[S]) SetAddresses(addressByName map[string]string) {
 			known = &Peer[S]{Name: name}
 		}
 		known.Address = addressByName[name]
-		known.IsGatewayOnly = raftconfig.FindMember(d.membership, name).GetGatewayOnly()
+		member := raftconfig.FindMember(d.membership, name)
+		known.IsGatewayOnly, known.IsSubscriber = member.GetGatewayOnly(), member.GetIsSubscriber()
 		if !known.IsGatewayOnly {
 			d.votingPeerCount++
 		}
