@@ -167,6 +167,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [unstable-package-tests](unstable-package-tests.md): Rare failures in the tests of the client, server, network and storage.
 - [drill-and-cli-test-races](drill-and-cli-test-races.md): Races in the tests of the example, the drill and the CLI.
 - [restored-tests](restored-tests.md): Weakened tests are restored, and real processes run without competing load.
+- [ci-duration](ci-duration.md): The checks run in three stages, and tests without faults have a long silence timeout.
 
 ## Reviews
 
