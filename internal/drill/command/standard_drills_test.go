@@ -14,6 +14,9 @@ import (
 
 // TestSmallStandardDrillsKeepThePromises ignores the expectations of the drills, which are about speed.
 func TestSmallStandardDrillsKeepThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test only drives other processes")
+	}
 	t.Parallel()
 	const fleet = "workers=12 gateways=1 "
 	const reference = "workers=20 files=100 "

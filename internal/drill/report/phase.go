@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -61,10 +62,12 @@ type measurement struct {
 // phaseMeter accumulates one Phase. An operation counts toward the latency of the phase in which it
 // was due, and toward the throughput of the phase in which it completed.
 type phaseMeter struct {
-	spans                          spanList
-	operations                     OperationCounts
-	completedByClass               [history.ClassLimit]int64
-	mainCompletedCount             int64
+	spans              spanList
+	operations         OperationCounts
+	completedByClass   [history.ClassLimit]int64
+	mainCompletedCount int64
+	// mainLoad lasts from the first to the last of the operations in mainCompletedCount.
+	mainLoad                       span
 	latencyByClass                 [history.ClassLimit]histogram
 	lag                            histogram
 	bystanderLatency, bystanderLag histogram
@@ -79,6 +82,7 @@ func newPhaseMeter(spans spanList) *phaseMeter {
 	for _, class := range timedClasses {
 		p.latencyByClass[class], p.breakdownByClass[class] = newHistogram(reportSignificantDigits), breakdownHistogram{}
 	}
+	p.mainLoad.start = math.MaxInt64
 	return p
 }
 
@@ -87,6 +91,7 @@ func (p *phaseMeter) add(m *measurement) {
 		p.completedByClass[m.class]++
 		if !m.isBystander {
 			p.mainCompletedCount++
+			p.mainLoad = span{min(p.mainLoad.start, m.intended), max(p.mainLoad.end, m.completed)}
 		}
 	}
 	switch {
@@ -123,6 +128,7 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	p.operations.Unfinished += other.operations.Unfinished
 	p.operations.Excluded += other.operations.Excluded
 	p.mainCompletedCount += other.mainCompletedCount
+	p.mainLoad = span{min(p.mainLoad.start, other.mainLoad.start), max(p.mainLoad.end, other.mainLoad.end)}
 	p.zones.merge(other.zones)
 	p.lag.Merge(other.lag.Histogram)
 	p.bystanderLatency.Merge(other.bystanderLatency.Histogram)
@@ -158,7 +164,7 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	}
 	phase.LatencyMs = latency.computeQuantiles()
 	phase.ThroughputPerSecond = computeRate(float64(completedCount), duration)
-	phase.MainThroughputPerSecond = computeRate(float64(p.mainCompletedCount), duration)
+	phase.MainThroughputPerSecond = computeRate(float64(p.mainCompletedCount), p.spans.measureOverlap(p.mainLoad))
 	phase.CellCPUCores = computeRate(measureCPUSeconds(run, sortSamples(run), p.spans), duration)
 	phase.Members = summarizeMembers(run, p.spans, p.latencyByMember)
 	phase.ZoneTraffic = p.zones.summarize(run, phase.Members)
