@@ -9,14 +9,13 @@ import (
 
 // hasFailed reports whether the owner of s has reported that it cannot serve s, and has not been asked to release it.
 func (r *round) hasFailed(s *shard) bool {
-	return s.IsFailed && s.needsRevocation() &&
-		(r.LeaseClock < s.FailedUntil || !r.HasFormat4 && r.findWorker(s.Owner).IsFailing)
+	return s.IsFailed && s.needsRevocation() && r.LeaseClock < s.FailedUntil
 }
 
 // isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet
 // recovered.
 func (r *round) isFailing(s *shard) bool {
-	return s.Failure.Backoff != 0 && (!r.HasFormat5 || !s.Failure.HasRecovered(r.LeaseClock))
+	return s.Failure.Backoff != 0 && !s.Failure.HasRecovered(r.LeaseClock)
 }
 
 // isInBackoff reports whether s is failing, and must stay without an owner for now.
@@ -26,7 +25,7 @@ func (r *round) isInBackoff(s *shard) bool {
 
 // isSuspect reports whether an element of Failure.Suspects still counts.
 func (r *round) isSuspect(sessionID uint64) bool {
-	return sessionID != 0 && (!r.HasFormat5 || r.findWorker(sessionID).SessionID != 0)
+	return sessionID != 0 && r.findWorker(sessionID).SessionID != 0
 }
 
 // hasCurrentReport reports whether s has a recent failure that its next owner is likely to repeat.

@@ -91,7 +91,7 @@ func (r *round) prepareForCrashes() {
 	var receivers *workerHeap
 	for workerIndex := range r.workers {
 		owner := &r.workers[workerIndex]
-		if !owner.IsUnresponsive || owner.shardCount == 0 || !r.HasFormat4 {
+		if !owner.IsUnresponsive || owner.shardCount == 0 {
 			continue
 		}
 		if receivers == nil {

@@ -120,22 +120,6 @@ func TestDrainEndsAlthoughEveryPreparationTimesOut(t *testing.T) {
 	require.Empty(t, f.listConditions())
 }
 
-// Replicas of the previous release apply the same commands until the upgrade.
-func TestNothingIsPreparedInStateFormat3(t *testing.T) {
-	f := newFleetWithFormat(t, "shard_count:12", wire.StateFormat3)
-	workers := f.startPreparing(4)
-	f.executeAs(workers[0], "leave_group", "")
-	f.reportFailures(workers[1])
-	workers[2].isCrashed = true
-	f.runFor(settleTime)
-	f.requireBalance(workers[3])
-	for _, entry := range f.log {
-		for _, batch := range entry.Body.Batches {
-			require.Nil(t, batch.Commands[0].Request.CheckStateFormat(wire.StateFormat3))
-		}
-	}
-}
-
 func TestShardOfACrashedWorkerMovesOnceToAStandbyWorker(t *testing.T) {
 	f := newFleet(t, "shard_count:4")
 	f.startPreparing(6)

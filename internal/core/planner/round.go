@@ -139,10 +139,7 @@ func (r *round) addAssignment(assignment *wire.ShardAssignment) {
 // assign gives a shard to receiver or, if that is nil, to nobody.
 func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) {
 	s := r.getShard(index)
-	assignment := &wire.ShardAssignment{Index: index}
-	if r.HasFormat4 {
-		assignment.Reason = reason
-	}
+	assignment := &wire.ShardAssignment{Index: index, Reason: reason}
 	if receiver != nil {
 		assignment.SessionId = receiver.SessionID
 		if reason == wire.Event_WORKER_UNRESPONSIVE || r.needsPreparation(s, receiver, reason) {

@@ -329,7 +329,7 @@ func (l *seededLog) drawAssignments(view *GroupView, shards []ShardView) *wire.A
 		assignment := &wire.ShardAssignment{
 			Index: uint32(index), SessionId: drawOne(l, view.Workers...).SessionID, Sequencer: shards[index].Sequencer,
 		}
-		if view.HasFormat4 {
+		if view.ShardCount > 0 && l.harness.Position().Format >= wire.StateFormat4 {
 			assignment.Action = drawOne[wire.ShardAssignment_Action](l, 0, 0, 0, 1, 1, 1, 2, 3, 4, 5)
 			if assignment.Action <= wire.ShardAssignment_PREPARE {
 				assignment.Reason = drawOne(l, wire.Event_REBALANCE, wire.Event_SHARD_UNOWNED)

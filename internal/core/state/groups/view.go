@@ -28,10 +28,6 @@ type GroupView struct {
 	ShardLimit int
 	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
 	FreeClaimCount int
-	// HasFormat4 says that assignments may have an action and a reason.
-	HasFormat4 bool
-	// HasFormat5 says that the suspects of a failure count only while they are workers.
-	HasFormat5 bool
 	// BadWorkerID, unless it is 0, is the session of the one worker that explains why all shards have failed.
 	BadWorkerID uint64
 	// Workers is in order of session ID, and thus of the creation of their sessions.
@@ -164,8 +160,8 @@ func (t *Table) fillGroupView(g *group, view *GroupView) {
 	if t.tx.IsRefusingAcquires() {
 		view.FreeClaimCount = 0
 	}
-	view.HasFormat4, view.HasFormat5, view.Workers = t.tx.HasFormat4(), t.tx.HasFormat5(), view.Workers[:0]
-	if view.HasFormat5 {
+	view.Workers = view.Workers[:0]
+	if t.tx.HasFormat5() {
 		_, view.BadWorkerID = t.sampleFailures(g, g.ShardCount)
 	}
 	for _, w := range g.workers {
