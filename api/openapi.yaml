@@ -1378,7 +1378,7 @@ components:
       properties:
         shard_count: { type: integer, minimum: 1, maximum: 1000000 }
         max_shards_per_worker: { type: integer, minimum: 0 } # 0 selects 32768
-        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # initially 256
+        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # by default 2% of the shards, at least 256
         start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
         rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
         release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
@@ -1546,7 +1546,7 @@ components:
         prepares: { type: boolean, default: false } # the worker answers shard_prepare events
         shard_count: { type: integer, minimum: 1, maximum: 1000000 }
         max_shards_per_worker: { type: integer, minimum: 0 } # 0 selects 32768
-        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # initially 256
+        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # by default 2% of the shards, at least 256
         start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
         rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
         release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000

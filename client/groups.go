@@ -118,7 +118,8 @@ func WithMaxShardsPerWorker(shardCount int) GroupOption {
 	return func(options *groupOptions) { options.settings.MaxShardsPerWorker = new(convertCount(shardCount)) }
 }
 
-// WithMaxConcurrentMoves limits the moves for balance, pins, cordons and failures. The default is 256.
+// WithMaxConcurrentMoves limits the moves for balance, pins, cordons and failures.
+// The default is 2% of the shards, and at least 256.
 func WithMaxConcurrentMoves(moveCount int) GroupOption {
 	return func(options *groupOptions) { options.settings.MaxConcurrentMoves = new(convertCount(moveCount)) }
 }

@@ -46,7 +46,7 @@ func registerShardCountFlag(flags *pflag.FlagSet) *apijson.GroupSettings {
 func registerGroupSettingFlags(flags *pflag.FlagSet) *apijson.GroupSettings {
 	settings := registerShardCountFlag(flags)
 	registerCountFlag(flags, &settings.MaxShardsPerWorker, "max-shards-per-worker", 0, "leave shards unowned rather than give a worker more than this `number` (initially 32768)")
-	registerCountFlag(flags, &settings.MaxConcurrentMoves, "max-concurrent-moves", 1, "start no move while this `number` are in progress (initially 256)")
+	registerCountFlag(flags, &settings.MaxConcurrentMoves, "max-concurrent-moves", 1, "start no move while this `number` are in progress (default: 2% of the shards, at least 256)")
 	registerDelayFlag(flags, &settings.StartDelayMs, "start-delay", "a starting fleet gets shards once no worker has joined for this `duration` (initially 3s)")
 	registerDelayFlag(flags, &settings.RebalanceDelayMs, "rebalance-delay", "shards move for balance once no worker has joined or left for this `duration` (initially 5s)")
 	registerDelayFlag(flags, &settings.ReleaseTimeoutMs, "release-timeout", "a move is reported as stuck after this `duration` (initially 30s)")

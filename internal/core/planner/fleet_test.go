@@ -91,11 +91,16 @@ func (f *fleet) reopen() {
 	require.NoError(f.tb, err)
 }
 
-func (f *fleet) apply(body *logwire.Entry) state.Output {
+func (f *fleet) applyUnobserved(body *logwire.Entry) state.Output {
 	body.DiskPressure = f.diskPressure
 	f.log = append(f.log, state.Entry{Index: uint64(len(f.log) + 1), Term: 1, Body: body})
 	output, err := f.machine.Apply(f.log[len(f.log)-1:], 0)
 	require.NoError(f.tb, err)
+	return output
+}
+
+func (f *fleet) apply(body *logwire.Entry) state.Output {
+	output := f.applyUnobserved(body)
 	for position, event := range output.Events {
 		switch w, index := f.workers[event.SessionId], event.Group.GetIndex(); event.Type {
 		case wire.Event_LOCK_ACQUIRED:
@@ -127,7 +132,11 @@ func (f *fleet) apply(body *logwire.Entry) state.Output {
 
 func (f *fleet) submit(request *wire.Request) *wire.Response {
 	require.Nil(f.tb, wire.ValidateRequest(request))
-	return f.apply(&logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}}).Results[0].Response
+	return f.apply(newEntry(request)).Results[0].Response
+}
+
+func newEntry(request *wire.Request) *logwire.Entry {
+	return &logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}}
 }
 
 // execute requires the success of a request in text format.

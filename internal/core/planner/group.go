@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/state/slab"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // setKind classifies a shard. Its assignee is its successor or else, unless it is revoked, its owner.
@@ -46,6 +49,10 @@ type group struct {
 	totalExtraCost int
 	// workerBuffer is the memory of round.workers.
 	workerBuffer []worker
+	// unsent is the rest of the latest round. Its previous command had sentEpoch, and left at sentAt.
+	unsent    []*wire.ShardAssignment
+	sentEpoch uint64
+	sentAt    time.Duration
 }
 
 func newGroup(path string) *group {

@@ -1,9 +1,9 @@
 // Package planner decides which worker of a shard group gets which shard.
 //
-// The primary runs it outside the state machine and proposes its commands, which the state machine validates. It
-// remembers no decision: each command follows from the replicated state, so a command may be lost or repeated, a
-// new primary continues where the old one stopped, and the policy may differ between versions. It reads no clock
-// and has no goroutine, and equal states in equal order give equal commands.
+// The primary runs it outside the state machine and proposes its commands, which the state machine validates. Each
+// round of planning follows from the replicated state alone, so a command may be lost or repeated, a new primary
+// continues where the old one stopped, and the policy may differ between versions. It reads no clock and has no
+// goroutine, and equal states in equal order give equal commands.
 package planner
 
 import (
@@ -13,9 +13,13 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
-// delays may have passed, or its last command was lost or refused.
-const replanInterval = 200 * time.Millisecond
+const (
+	// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
+	// delays may have passed, or its last command was lost or refused.
+	replanInterval = 200 * time.Millisecond
+	// replanIntervalPerWorker lengthens that for a large group, whose idle rounds then take about 3% of a core.
+	replanIntervalPerWorker = 16 * time.Microsecond
+)
 
 // Planner holds a copy of the groups of one state machine. The zero value is ready for use.
 type Planner struct {
@@ -30,8 +34,8 @@ type Planner struct {
 // Plan returns AssignShards requests with at most wire.MaxAssignmentsPerCommand assignments in all. The caller proposes
 // them and calls Plan again once they are answered, after a pause unless HasBacklog is true.
 //
-// The first call for a machine reads every shard. Later calls take time in proportion to the workers of the changed
-// groups and to the changed shards. Plan may run concurrently with machine.Apply.
+// The first call for a machine reads every shard. A later call continues a round, or takes time in proportion to the
+// workers of the changed groups and to the changed shards. Plan may run concurrently with machine.Apply.
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
 	now, budget := machine.Position().LeaseClock, wire.MaxAssignmentsPerCommand
@@ -39,18 +43,36 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]
 		g := p.groups[current.Path]
-		if g.Version == current.Version && now < g.LeaseClock+replanInterval || !g.update(machine) {
-			continue
+		if !g.canContinueRound(current, now) {
+			g.unsent = nil
+			if !g.needsRound(current, now) || !g.update(machine) {
+				continue
+			}
+			g.unsent, current = planRound(g, max(budget, g.getRoundSize())), g.GroupVersion
 		}
-		if assignments := planRound(g, budget); len(assignments) > 0 {
-			budget -= len(assignments)
+		if count := min(len(g.unsent), budget); count > 0 {
 			requests = append(requests, &wire.Request{Operation: &wire.Request_AssignShards{
-				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: g.Epoch, Assignments: assignments},
+				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: current.Epoch, Assignments: g.unsent[:count]},
 			}})
+			g.unsent, g.sentEpoch, g.sentAt, budget = g.unsent[count:], current.Epoch, now, budget-count
 		}
 	}
 	p.hasBacklog = budget == 0
 	return requests
+}
+
+// getRoundSize spreads the cost of a round, which visits every worker and flagged shard, over enough assignments.
+func (g *group) getRoundSize() int { return len(g.Workers) + len(g.flagged) }
+
+// canContinueRound reports whether the previous command of a round has just been applied, and no setting has changed.
+func (g *group) canContinueRound(current state.GroupVersion, now time.Duration) bool {
+	return len(g.unsent) > 0 && current.Epoch != g.sentEpoch && current.SettingsVersion == g.SettingsVersion &&
+		now < g.sentAt+replanInterval
+}
+
+func (g *group) needsRound(current state.GroupVersion, now time.Duration) bool {
+	return g.Version != current.Version ||
+		now >= g.LeaseClock+max(replanInterval, time.Duration(len(g.Workers))*replanIntervalPerWorker)
 }
 
 // HasBacklog reports whether the last call of Plan stopped at its limit.

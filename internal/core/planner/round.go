@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,10 +8,12 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// round makes one command. It changes no part of the group, which follows only the state machine.
+// round makes the assignments of one or more commands. It changes no part of the group, which follows only the state machine.
 type round struct {
 	*group
 	workers []worker
+	// sessionIDs holds those of workers. A search in it stays in the processor's cache.
+	sessionIDs []uint64
 	// flaggedIndexes holds group.flagged in order.
 	flaggedIndexes []uint32
 	assignments    []*wire.ShardAssignment
@@ -42,8 +43,8 @@ func newRound(g *group, budget int) *round {
 	g.workerBuffer = slices.Grow(g.workerBuffer[:0], len(g.Workers))
 	r := &round{
 		group: g, workers: g.workerBuffer[:len(g.Workers)], flaggedIndexes: slices.Sorted(maps.Keys(g.flagged)),
-		budget: budget, moveBudget: int(g.MaxConcurrentMoves), claimBudget: g.FreeClaimCount,
-		isDecided: map[uint32]bool{},
+		budget: budget, moveBudget: int(g.GetMoveLimit()), claimBudget: g.FreeClaimCount,
+		isDecided: map[uint32]bool{}, sessionIDs: make([]uint64, len(g.Workers)),
 	}
 	r.initializeWorkers()
 	for _, index := range r.flaggedIndexes {
@@ -95,7 +96,7 @@ func (r *round) initializeWorkers() {
 	var newestJoinedAt time.Duration
 	for index := range r.workers {
 		w := &r.workers[index]
-		*w = worker{WorkerView: &r.Workers[index]}
+		*w, r.sessionIDs[index] = worker{WorkerView: &r.Workers[index]}, r.Workers[index].SessionID
 		w.candidates = r.sets[setKey{w.SessionID, active}]
 		w.shardCount, w.load = len(w.candidates), len(w.candidates)+r.extraCosts[w.SessionID]
 		w.health, w.capacity = w.classifyHealth(), min(r.ShardLimit-w.ClaimCount, w.FreeClaimCount)
@@ -121,8 +122,7 @@ func (r *round) initializeWorkers() {
 
 // findWorker returns a worker outside the group if there is none with sessionID, such as for 0.
 func (r *round) findWorker(sessionID uint64) *worker {
-	index, found := slices.BinarySearchFunc(r.workers, sessionID,
-		func(w worker, id uint64) int { return cmp.Compare(w.SessionID, id) })
+	index, found := slices.BinarySearch(r.sessionIDs, sessionID)
 	if !found {
 		return &worker{WorkerView: &absentWorker}
 	}

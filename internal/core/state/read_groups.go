@@ -38,9 +38,14 @@ func (m *Machine) AppendGroupVersions(versions []GroupVersion) []GroupVersion {
 // It calls setShard for every shard that has changed since the previous call, and for some others. It returns false
 // if the group is absent or its locks are still being scanned.
 func (m *Machine) UpdateGroupView(view *GroupView, setShard func(index uint32, shard ShardView)) bool {
-	for {
+	for hasShards, isAvailable, isComplete := false, true, false; ; {
 		m.mutex.RLock()
-		isComplete, isAvailable := m.groups.StepView(view, setShard)
+		if !hasShards {
+			hasShards, isAvailable = m.groups.StepView(view, setShard)
+		}
+		if hasShards {
+			isComplete, isAvailable = m.groups.StepWorkerViews(view)
+		}
 		m.mutex.RUnlock()
 		if isComplete || !isAvailable {
 			return isAvailable

@@ -18,13 +18,14 @@ func CountChangedSettings(change *wire.ChangeGroup) uint64 { return uint64(max(l
 
 const (
 	defaultPrepareTimeout = 30 * time.Second
+	// By default one in shardsPerDefaultMove shards can move at a time, and at least minDefaultMoveLimit.
+	minDefaultMoveLimit, shardsPerDefaultMove = 256, 50
 	// labelCordonPrefix is a control character, which no worker name contains.
 	labelCordonPrefix = "\x01"
 )
 
 var defaultGroupSettings = GroupSettings{
-	MaxConcurrentMoves: 256, StartDelay: 3 * time.Second, RebalanceDelay: 5 * time.Second,
-	ReleaseTimeout: 30 * time.Second,
+	StartDelay: 3 * time.Second, RebalanceDelay: 5 * time.Second, ReleaseTimeout: 30 * time.Second,
 	PrepareTimeout: defaultPrepareTimeout,
 }
 
@@ -84,7 +85,7 @@ func (t *Table) changeGroup(request *wire.ChangeGroup, caller *logwire.Caller) *
 }
 
 func (t *Table) finishGroupChange(g *group) {
-	g.epoch = t.tx.Header.Index
+	t.invalidatePlans(g)
 	t.writeGroup(g)
 	t.emitGroupChange(g)
 }
@@ -99,6 +100,9 @@ func (t *Table) createGroup(path string, requested *wire.GroupSettings, principa
 	}
 	g, settings := newGroup(strings.Clone(path)), defaultGroupSettings.merge(requested)
 	g.principal = principal
+	if t.tx.Header.Format < wire.StateFormat6 {
+		settings.MaxConcurrentMoves = cmp.Or(settings.MaxConcurrentMoves, minDefaultMoveLimit)
+	}
 	if err := cmp.Or(t.checkGroupLimit(groupCountLimit, uint64(len(t.sorted))+1, g, 1),
 		t.checkShardQuota(g, settings.ShardCount, principal), t.checkGroupStorage(g.getChargedBytes(""))); err != nil {
 		return err
@@ -142,7 +146,7 @@ func (s GroupSettings) merge(requested *wire.GroupSettings) GroupSettings {
 			*cmp.Or(requested.ShardCount, current.ShardCount),
 			*cmp.Or(requested.MaxShardsPerWorker, current.MaxShardsPerWorker),
 		},
-		MaxConcurrentMoves: *cmp.Or(requested.MaxConcurrentMoves, current.MaxConcurrentMoves),
+		MaxConcurrentMoves: *cmp.Or(requested.MaxConcurrentMoves, &s.MaxConcurrentMoves),
 		StartDelay:         getDuration(requested.StartDelayMs, current.StartDelayMs),
 		RebalanceDelay:     getDuration(requested.RebalanceDelayMs, current.RebalanceDelayMs),
 		ReleaseTimeout:     getDuration(requested.ReleaseTimeoutMs, current.ReleaseTimeoutMs),
@@ -150,13 +154,19 @@ func (s GroupSettings) merge(requested *wire.GroupSettings) GroupSettings {
 	}
 }
 
+// GetMoveLimit returns the effective MaxConcurrentMoves.
+func (s GroupSettings) GetMoveLimit() uint32 {
+	return cmp.Or(s.MaxConcurrentMoves, max(s.ShardCount/shardsPerDefaultMove, minDefaultMoveLimit))
+}
+
 func (s GroupSettings) describe() *wire.GroupSettings {
 	return &wire.GroupSettings{
-		ShardCount: &s.ShardCount, MaxShardsPerWorker: &s.MaxShardsPerWorker, MaxConcurrentMoves: &s.MaxConcurrentMoves,
-		StartDelayMs:     new(uint32(s.StartDelay.Milliseconds())),
-		RebalanceDelayMs: new(uint32(s.RebalanceDelay.Milliseconds())),
-		ReleaseTimeoutMs: new(uint32(s.ReleaseTimeout.Milliseconds())),
-		PrepareTimeoutMs: new(uint32(s.PrepareTimeout.Milliseconds())),
+		ShardCount: &s.ShardCount, MaxShardsPerWorker: &s.MaxShardsPerWorker,
+		MaxConcurrentMoves: new(s.GetMoveLimit()),
+		StartDelayMs:       new(uint32(s.StartDelay.Milliseconds())),
+		RebalanceDelayMs:   new(uint32(s.RebalanceDelay.Milliseconds())),
+		ReleaseTimeoutMs:   new(uint32(s.ReleaseTimeout.Milliseconds())),
+		PrepareTimeoutMs:   new(uint32(s.PrepareTimeout.Milliseconds())),
 	}
 }
 

@@ -84,6 +84,7 @@ type GroupSize struct{ ShardCount, MaxShardsPerWorker uint32 }
 // GroupSettings is a complete wire.GroupSettings.
 type GroupSettings struct {
 	GroupSize
+	// MaxConcurrentMoves is 0 while it follows ShardCount, which needs format 6.
 	MaxConcurrentMoves                         uint32
 	StartDelay, RebalanceDelay, ReleaseTimeout time.Duration
 	// PrepareTimeout has a record of its own.
@@ -111,7 +112,8 @@ type group struct {
 	formerSizes             []GroupSize
 
 	// workers is in order of session ID.
-	workers []*worker
+	workers    []*worker
+	workerByID map[uint64]*worker
 	// cordons holds worker names, and labels after labelCordonPrefix.
 	cordons       map[string]bool
 	pins          map[uint32]string
@@ -126,7 +128,8 @@ type group struct {
 	// and, between entries, every shard. From scannedCount on it can lack claims that are older than the shard.
 	blocks       []shardBlock
 	scannedCount uint32
-	version      uint64
+	// version is Table.version at the last change, and settingsVersion at the last invalidatePlans.
+	version, settingsVersion uint64
 }
 
 // shardBlock has one bit for each of ShardsPerBlock shards.
@@ -187,8 +190,8 @@ func newGroup(path string) *group {
 	return &group{
 		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{},
 		preparations: map[uint32]preparation{}, shardSettings: map[uint32]shardSettings{},
-		shardFailures: map[uint32]shardFailure{},
-		successors:    map[uint32]*worker{}, GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
+		shardFailures: map[uint32]shardFailure{}, workerByID: map[uint64]*worker{},
+		successors: map[uint32]*worker{}, GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
 	}
 }
 
@@ -211,7 +214,7 @@ func (t *Table) removeGroup(g *group) {
 func (t *Table) insertWorker(w *worker) {
 	w.crashKeys = newCrashKeys(w)
 	index, _ := w.group.searchWorker(w.sessionID)
-	w.group.workers = slices.Insert(w.group.workers, index, w)
+	w.group.workers, w.group.workerByID[w.sessionID] = slices.Insert(w.group.workers, index, w), w
 	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
 	slices.SortFunc(memberships, func(a, b *worker) int { return cmp.Compare(a.group.path, b.group.path) })
 	t.workersBySession[w.sessionID] = memberships
@@ -221,6 +224,7 @@ func (t *Table) insertWorker(w *worker) {
 func (t *Table) removeWorker(w *worker) {
 	index, _ := w.group.searchWorker(w.sessionID)
 	w.group.workers = slices.Delete(w.group.workers, index, index+1)
+	delete(w.group.workerByID, w.sessionID)
 	t.workersBySession[w.sessionID] = deleteElement(t.workersBySession[w.sessionID], w)
 	if len(t.workersBySession[w.sessionID]) == 0 {
 		delete(t.workersBySession, w.sessionID)
@@ -235,6 +239,12 @@ func deleteElement[T comparable](elements []T, deleted T) []T {
 func (t *Table) markChanged(g *group) {
 	t.version++
 	g.version = t.version
+}
+
+// invalidatePlans refuses the assignments that were planned before the current entry.
+func (t *Table) invalidatePlans(g *group) {
+	t.markChanged(g)
+	g.epoch, g.settingsVersion = t.tx.Header.Index, t.version
 }
 
 func (t *Table) markShardChanged(g *group, index uint32) {
@@ -294,12 +304,7 @@ func (g *group) searchWorker(sessionID uint64) (index int, found bool) {
 }
 
 // findWorker returns nil unless the session is a worker of g.
-func (g *group) findWorker(sessionID uint64) *worker {
-	if index, found := g.searchWorker(sessionID); found {
-		return g.workers[index]
-	}
-	return nil
-}
+func (g *group) findWorker(sessionID uint64) *worker { return g.workerByID[sessionID] }
 
 func (t *Table) findGroup(path string) (*group, *wire.Error) {
 	if g := t.byPath[path]; g != nil {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxShardsPerViewStep keeps Apply waiting for about as many lookups as a page of a listing has.
-const maxShardsPerViewStep = 1024
+// maxItemsPerViewStep keeps Apply waiting for about as many lookups of shards or workers as a page of a listing has.
+const maxItemsPerViewStep = 1024
 
 // GroupVersion identifies a state of a group within one Machine.
 type GroupVersion struct {
@@ -14,6 +14,9 @@ type GroupVersion struct {
 	Version uint64
 	// IndexLimit exceeds the index of every shard, and of every claim of a worker.
 	IndexLimit uint32
+	// Epoch belongs in an AssignShards that is based on this state. SettingsVersion changes with it, unless the cause is
+	// an AssignShards.
+	Epoch, SettingsVersion uint64
 }
 
 // GroupView is what the planner knows of a group, apart from its shards.
@@ -22,15 +25,14 @@ type GroupView struct {
 	GroupSettings
 	GroupTimes
 	LeaseClock time.Duration
-	// Epoch belongs in an AssignShards that is based on this view.
-	Epoch uint64
 	// ShardLimit is the effective MaxShardsPerWorker.
 	ShardLimit int
 	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
 	FreeClaimCount int
 	// BadWorkerID, unless it is 0, is the session of the one worker that explains why all shards have failed.
 	BadWorkerID uint64
-	// Workers is in order of session ID, and thus of the creation of their sessions.
+	// Workers is in order of session ID, and thus of the creation of their sessions. Those after the first
+	// maxItemsPerViewStep can be from a later state than the rest of the view.
 	Workers []WorkerView
 	Pins    map[uint32]string
 
@@ -88,13 +90,18 @@ func (t *Table) HasWorkers() bool { return t.workerCount.Load() > 0 }
 func (t *Table) AppendVersions(versions []GroupVersion) []GroupVersion {
 	for _, g := range t.sorted {
 		if len(g.workers) > 0 {
-			versions = append(versions, GroupVersion{g.path, g.version, g.getIndexLimit()})
+			versions = append(versions, g.getVersion())
 		}
 	}
 	return versions
 }
 
-// StepView passes a bounded number of changed shards to setShard, and fills view if no other has changed.
+func (g *group) getVersion() GroupVersion {
+	return GroupVersion{g.path, g.version, g.getIndexLimit(), g.epoch, g.settingsVersion}
+}
+
+// StepView passes a bounded number of changed shards to setShard. If no other has changed, it fills view, apart from
+// the workers, which StepWorkerViews then appends.
 // isAvailable is false if the group is absent or its locks are still being scanned.
 func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isComplete, isAvailable bool) {
 	g := t.byPath[view.Path]
@@ -111,7 +118,7 @@ func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isC
 		if block.version == knownVersion {
 			continue
 		}
-		if readCount >= maxShardsPerViewStep {
+		if readCount >= maxItemsPerViewStep {
 			return false, true
 		}
 		view.blockVersions[blockIndex] = block.version
@@ -151,10 +158,9 @@ func (t *Table) getShardView(g *group, index uint32, block shardBlock) ShardView
 }
 
 func (t *Table) fillGroupView(g *group, view *GroupView) {
-	h, isCordoned := &t.tx.Header, t.newCordonCheck(g, t.acl.GetCurrent())
-	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes,
-		h.LeaseClock
-	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(t.getShardLimit(g)), maps.Clone(g.pins)
+	h := &t.tx.Header
+	view.GroupVersion, view.GroupSettings, view.GroupTimes = g.getVersion(), g.GroupSettings, g.GroupTimes
+	view.LeaseClock, view.ShardLimit, view.Pins = h.LeaseClock, int(t.getShardLimit(g)), maps.Clone(g.pins)
 	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims),
 		uint64(g.ShardCount)))
 	if t.tx.IsRefusingAcquires() {
@@ -164,7 +170,20 @@ func (t *Table) fillGroupView(g *group, view *GroupView) {
 	if t.tx.HasFormat5() {
 		_, view.BadWorkerID = t.sampleFailures(g, g.ShardCount)
 	}
-	for _, w := range g.workers {
+}
+
+// StepWorkerViews appends a bounded number of the workers after the last one of view.
+func (t *Table) StepWorkerViews(view *GroupView) (isComplete, isAvailable bool) {
+	g := t.byPath[view.Path]
+	if g == nil {
+		return false, false
+	}
+	start, h, isCordoned := 0, &t.tx.Header, t.newCordonCheck(g, t.acl.GetCurrent())
+	if len(view.Workers) > 0 {
+		start, _ = g.searchWorker(view.Workers[len(view.Workers)-1].SessionID + 1)
+	}
+	end := min(start+maxItemsPerViewStep, len(g.workers))
+	for _, w := range g.workers[start:end] {
 		s, crash := t.sessions.Get(w.session), t.findCrashBackoff(w)
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
@@ -178,6 +197,7 @@ func (t *Table) fillGroupView(g *group, view *GroupView) {
 			FailingUntil: w.failingUntil, HasFailedOnlyToPrepare: w.hasFailedOnlyToPrepare,
 		})
 	}
+	return end == len(g.workers), true
 }
 
 // IsStuck reports whether the grant was revoked at least releaseTimeout before now.

@@ -86,7 +86,7 @@ func (t *Table) repeatJoin(existing, requested *worker) *wire.Error {
 		existing.prepares, existing.host = requested.prepares, requested.host
 		existing.crashKeys = newCrashKeys(existing)
 		t.writeWorker(existing)
-		existing.group.epoch = t.tx.Header.Index // An earlier plan may omit a preparation.
+		t.invalidatePlans(existing.group) // An earlier plan may omit a preparation.
 		t.writeGroup(existing.group)
 	}
 	if existing.weight != requested.weight {

@@ -1,0 +1,146 @@
+package planner_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+var (
+	largeShardCount  = flag.Int("planner.shards", 1_000_000, "number of shards in BenchmarkLargeGroup")
+	largeWorkerCount = flag.Int("planner.workers", 60_000, "number of workers in BenchmarkLargeGroup")
+)
+
+// phaseMeter sums the time of a phase of BenchmarkLargeGroup.
+type phaseMeter struct {
+	*fleet
+	planTime, applyTime time.Duration
+}
+
+// applyTimed bypasses the fleet's records of the events, which cost more than the entry.
+func (m *phaseMeter) applyTimed(body *logwire.Entry) (hasDueWork bool) {
+	startedAt := time.Now()
+	output := m.applyUnobserved(body)
+	m.applyTime += time.Since(startedAt)
+	return output.Position.HasDueWork
+}
+
+// runFor advances the lease clock in steps of 200 ms, while survivors renew. The planner runs until it is done.
+func (m *phaseMeter) runFor(duration time.Duration, survivors []uint64) {
+	const step = 200 * time.Millisecond
+	for ; duration > 0; duration -= step {
+		if duration%(4*time.Second) == 0 {
+			for ids := range slices.Chunk(survivors, 1000) {
+				renewal := &wire.RenewSessions{SessionIds: ids}
+				m.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}})
+			}
+		}
+		for hasDueWork := m.applyTimed(&logwire.Entry{ClockAdvanceNs: int64(step)}); hasDueWork; {
+			hasDueWork = m.applyTimed(&logwire.Entry{})
+		}
+		for m.runPlanner() {
+		}
+	}
+}
+
+func (m *phaseMeter) runPlanner() (hasRequests bool) {
+	startedAt := time.Now()
+	requests := m.planner.Plan(m.machine)
+	m.planTime += time.Since(startedAt)
+	for _, request := range requests {
+		m.applyTimed(newEntry(request))
+	}
+	return len(requests) > 0
+}
+
+func (m *phaseMeter) report(b *testing.B, phase string) {
+	b.Helper()
+	b.ReportMetric(m.planTime.Seconds(), phase+"-plan-s")
+	b.ReportMetric(m.applyTime.Seconds(), phase+"-apply-s")
+	m.planTime, m.applyTime = 0, 0
+}
+
+// BenchmarkLargeGroup times the first assignment, 20 idle seconds, and the crash of a third of the workers.
+func BenchmarkLargeGroup(b *testing.B) {
+	for b.Loop() {
+		m := phaseMeter{fleet: newFleet(b, fmt.Sprint("shard_count:", *largeShardCount))}
+		var all, survivors []uint64
+		for index := range *largeWorkerCount {
+			all = append(all, m.join(fmt.Sprintf(`name:"w%d" prepares:true`, index)).id)
+			if index%3 != 0 {
+				survivors = append(survivors, all[index])
+			}
+		}
+		m.runFor(8*time.Second, all)
+		require.Zero(b, m.getInfo().UnownedCount)
+		m.report(b, "first")
+		m.runFor(20*time.Second, all)
+		m.report(b, "idle")
+		m.runFor(6*time.Second, survivors) // The last renewal of the others was 4 s ago.
+		m.report(b, "prepare")
+		m.runFor(4*time.Second, survivors)
+		require.Zero(b, m.getInfo().UnownedCount)
+		require.Len(b, survivors, int(m.getInfo().WorkerCount))
+		m.report(b, "takeover")
+	}
+}
+
+// startLargeRound returns a fleet whose planner has made the first of three commands of one round.
+func startLargeRound(t *testing.T) (f *fleet, workers []*worker, first *wire.Request) {
+	t.Helper()
+	const count = 3 * wire.MaxAssignmentsPerCommand
+	f = newFleet(t, fmt.Sprint("start_delay_ms:0 shard_count:", count))
+	for index := range count {
+		workers = append(workers, f.join(fmt.Sprintf(`name:"w%d" labels:"zone=%d"`, index, index%3)))
+	}
+	requests := f.planner.Plan(f.machine)
+	require.Len(t, requests, 1)
+	return f, workers, requests[0]
+}
+
+func TestRoundOfSeveralCommandsContinuesWithoutReadingTheGroup(t *testing.T) {
+	f, workers, first := startLargeRound(t)
+	require.Nil(t, f.submit(first).Error)
+	late := f.join(`name:"late" weight:100`)
+	for range 2 {
+		require.Nil(t, f.submit(f.planner.Plan(f.machine)[0]).Error)
+	}
+	require.Zero(t, late.shardCount)
+	f.requireBalance(workers...)
+}
+
+func TestRoundEndsAtALostCommand(t *testing.T) {
+	f, workers, _ := startLargeRound(t)
+	f.runFor(time.Second)
+	f.requireBalance(workers...)
+	require.Zero(t, f.refusalCount)
+}
+
+func TestRoundEndsAtAChangeOfTheSettings(t *testing.T) {
+	f, workers, first := startLargeRound(t)
+	require.Nil(t, f.submit(first).Error)
+	f.changeGroup(`CORDON label:"zone=0"`)
+	for _, assignment := range f.planner.Plan(f.machine)[0].GetAssignShards().Assignments {
+		require.NotZero(t, slices.Index(workers, f.workers[assignment.SessionId])%3, "the receiver is cordoned")
+	}
+}
+
+func TestDefaultLimitOfMovesFollowsTheShardCount(t *testing.T) {
+	for format, expected := range map[uint32]uint32{wire.StateFormat5: 256, wire.StateFormat6: 2000} {
+		f := newFleetWithFormat(t, "shard_count:10", format)
+		require.EqualValues(t, 256, f.getInfo().Settings.GetMaxConcurrentMoves())
+		f.changeGroup("CONFIGURE settings{shard_count:100000}")
+		f.reopen()
+		require.Equal(t, expected, f.getInfo().Settings.GetMaxConcurrentMoves())
+		f.changeGroup("CONFIGURE settings{max_concurrent_moves:256}")
+		f.changeGroup("CONFIGURE settings{shard_count:200000}")
+		require.EqualValues(t, 256, f.getInfo().Settings.GetMaxConcurrentMoves())
+	}
+}
