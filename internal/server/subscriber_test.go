@@ -159,6 +159,28 @@ func TestRunningGatewayMovesToTheRestoredCell(t *testing.T) {
 	})
 }
 
+func TestLaterOfTwoGatewaysWithOneNameStaysRegistered(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		earlier, later := cell.AddGateway(), cell.AddGateway()
+		later.Name = earlier.Name
+		for _, gateway := range cell.Gateways {
+			gateway.Start()
+			waitUntilReady(t, gateway)
+			time.Sleep(time.Second)
+		}
+		for range 20 {
+			require.Equal(t, later.PeerAddress, listGateways(t, cell.Replicas[0])[0].PeerAddress)
+			time.Sleep(310 * time.Millisecond)
+		}
+		require.Contains(t, earlier.ReadLog(), "has the same --name")
+
+		later.Stop()
+		time.Sleep(registry.Lease + time.Second)
+		require.Equal(t, earlier.PeerAddress, listGateways(t, cell.Replicas[0])[0].PeerAddress)
+	})
+}
+
 func TestDataDirectoryKeepsItsRole(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})

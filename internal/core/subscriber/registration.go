@@ -1,7 +1,6 @@
 package subscriber
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state"
@@ -18,6 +17,8 @@ const changeInterval = 250 * time.Millisecond
 type registration struct {
 	sentAt time.Duration
 	parent string
+	// wasListed says that a directory has had this subscriber's address under its name.
+	wasListed bool
 }
 
 func (c *Core) describeRegistration() *logwire.Registration {
@@ -37,10 +38,16 @@ func (c *Core) maybeRegister() {
 		!c.hasCaughtUp && !c.load.isActive {
 		return
 	}
-	if c.now-last.sentAt < registry.RenewalInterval && last.parent == c.parent.Name && c.isListed() {
+	listed := c.findListing()
+	isListed := c.describeRegistration().HasListingOf(listed)
+	last.wasListed = last.wasListed || isListed
+	if last.wasListed && listed != nil && listed.PeerAddress != c.options.PeerAddress {
+		return // A gateway that started later has taken the name, and keeps it while it renews.
+	}
+	if c.now-last.sentAt < registry.RenewalInterval && last.parent == c.parent.Name && isListed {
 		return
 	}
-	*last = registration{c.now, c.parent.Name}
+	last.sentAt, last.parent = c.now, c.parent.Name
 	batch := &logwire.CommandBatch{Registration: wire.AppendMessage(nil, c.describeRegistration())}
 	c.effects.Send(c.parent.Name, &peerwire.PeerMessage{
 		CellId: c.identity.Genesis.CellId, IsForParent: true,
@@ -48,26 +55,28 @@ func (c *Core) maybeRegister() {
 	})
 }
 
-func (c *Core) isListed() bool {
-	return slices.ContainsFunc(c.log.Directory().GetSubscribers(), c.describeRegistration().HasListingOf)
+// findListing returns the directory's registration under this subscriber's name, or nil.
+func (c *Core) findListing() *logwire.Registration {
+	for _, listed := range c.log.Directory().GetSubscribers() {
+		if listed.Name == c.options.Name {
+			return listed
+		}
+	}
+	return nil
 }
 
 // addRegistrationCondition explains why clients do not find a gateway that is ready.
 func (c *Core) addRegistrationCondition(status *wire.ReplicaStatus) {
-	subscribers := c.log.Directory().GetSubscribers()
-	index := slices.IndexFunc(
-		subscribers,
-		func(listed *logwire.Registration) bool { return listed.Name == c.options.Name },
-	)
+	listed := c.findListing()
 	var cause string
 	switch {
 	case !status.Ready:
 		return
 	case c.view.StateFormat < wire.StateFormat6:
 		cause = "some members run an earlier release"
-	case index >= 0 && subscribers[index].PeerAddress != c.options.PeerAddress:
-		cause = "the gateway at " + subscribers[index].PeerAddress + " has the same --name"
-	case index < 0 && len(subscribers) == registry.MaxSubscriberCount:
+	case listed != nil && listed.PeerAddress != c.options.PeerAddress:
+		cause = "the gateway at " + listed.PeerAddress + " has the same --name"
+	case listed == nil && len(c.log.Directory().GetSubscribers()) == registry.MaxSubscriberCount:
 		cause = "the cell has the maximum number of gateways"
 	default:
 		return
