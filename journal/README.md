@@ -114,6 +114,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [shard-groups](shard-groups.md): The cell assigns the shards.
 - [served-shards](served-shards.md): Workers prepare for shards, and failures are blamed on a worker or a shard.
 - [shard-handover](shard-handover.md): Why planned moves left shards unowned.
+- [planner-rounds](planner-rounds.md): One round of the planner makes many commands.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 
 ## Security and operations

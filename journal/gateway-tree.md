@@ -49,6 +49,14 @@ later. Any current gateway can therefore be the source, and a failover does not 
 **The configuration travels beside the entries.** A voter derives it while it delivers entries, and its log does not hold the
 result. A subscriber stores the latest one with the first entry that it applies afterwards. It is not part of the checksum.
 
+**A registration is replicated state, and its lease runs on the lease clock.** The alternative was soft state that the parents report to the
+primary. Each failover would then have lost or renewed it, and a gateway that had vanished could have stayed listed for as long as the kills went on.
+A renewal is one small command in 4 s, and gets no result: the gateway sees its effect in the directory. If two processes have one name,
+the later one keeps it. In the first version each replaced the other four times a second.
+
+**A gateway pulls its snapshot.** A voter pushes one to a member whose address it knows. A new gateway has no registration yet, so
+it dials its source, and the parent answers on the connection that the child has opened.
+
 ## Through the parent, or directly to the primary
 
 Both are built; `subscriber.Options.RoutesDirectly` selects the second. These are simulated values: five voters in three zones, 1 ms
@@ -82,6 +90,8 @@ Random seeds with gateways found these bugs in the first version. Each left a ga
 - A child accepted a late page of an abandoned stream, while the parent restarted the stream at the older index and then
   truncated that entry. The parent now follows the child's reported index forward.
 - A child took the configuration of a removed voter, and so forgot the current ones. It now ignores an older membership.
+- A child contacted only two candidates, and judged each against the other. If both were removed or cut off, it never asked a third. Two of 5,000 seeds
+  found that, and so did a partition of real processes. A child whose parent has had no primary for the silence timeout now contacts all candidates.
 
 Without the route epoch, a command that is lost above the parent waits 2.5 s for the lane's timeout instead of about 10 ms. Eight
 deliberate defects cover the safety rules and the delays, and the simulation catches each.
