@@ -14,8 +14,8 @@ type GroupVersion struct {
 	Version uint64
 	// IndexLimit exceeds the index of every shard, and of every claim of a worker.
 	IndexLimit uint32
-	// Epoch belongs in an AssignShards that is based on this state. SettingsVersion changes with it, unless the cause is
-	// an AssignShards.
+	// Epoch belongs in an AssignShards that is based on this state. SettingsVersion changes with it, unless the cause
+	// is an AssignShards.
 	Epoch, SettingsVersion uint64
 }
 
