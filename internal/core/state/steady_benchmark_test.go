@@ -181,15 +181,28 @@ func (f *roundFile) readMessage(b *testing.B) []byte { //nolint:thelper // Helpe
 	return encoded
 }
 
-// applyRound decodes and applies an entry, and checks the results of one gateway.
-func (r *steadyReplica) applyRound(index uint64, encoded []byte) error {
-	output, err := r.Apply([]Entry{{Index: index, Term: 1, EncodedBody: encoded}}, testGatewayNonce)
+// applyRounds decodes and applies entries, and checks the results of one gateway.
+func (r *steadyReplica) applyRounds(entries ...Entry) error {
+	output, err := r.Apply(entries, testGatewayNonce)
 	for _, result := range output.Results {
 		if getOutcome(result.Response) != result.Token {
-			return fmt.Errorf("entry %d has result %v, expected outcome %d", index, result.Response, result.Token)
+			return fmt.Errorf("a command has result %v, expected outcome %d", result.Response, result.Token)
 		}
 	}
 	return err
+}
+
+// readRounds performs the reads of the rounds that were applied together. Only the last round's outcomes are known.
+func (r *steadyReplica) readRounds(rounds []*logwire.CommandBatch) (readCount int, err error) {
+	for index, reads := range rounds {
+		readCount += len(reads.Commands)
+		for _, read := range reads.Commands {
+			if response := r.Read(read.Request, nil); index == len(rounds)-1 && getOutcome(response) != read.Token {
+				err = fmt.Errorf("%v returned %v, expected outcome %d", read.Request, response, read.Token)
+			}
+		}
+	}
+	return readCount, err
 }
 
 // readThreadTime returns the CPU time of the calling thread.
@@ -203,6 +216,7 @@ func readThreadTime() time.Duration {
 // includes its waits for the disk, a flush or a core. apply-cpu-cores omits them.
 func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	b.Helper()
+	const maxRoundsPerApply = 32
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	applyTimes := make([]time.Duration, 0, rounds.roundCount)
@@ -210,24 +224,30 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	var readCount int
 	rounds.rewind()
 	loadStart := time.Now()
-	for roundIndex := range rounds.roundCount {
-		entry, reads := rounds.readMessage(b), new(logwire.CommandBatch)
-		decodeErr := reads.UnmarshalVTUnsafe(rounds.readMessage(b))
+	for roundIndex := 0; roundIndex < rounds.roundCount; {
+		// Like a member, it applies all entries that have arrived in one call.
+		var entries []Entry
+		var reads []*logwire.CommandBatch
 		time.Sleep(time.Duration(roundIndex)**roundInterval - time.Since(loadStart))
-		applyStart, cpuTimeBefore := time.Now(), readThreadTime()
-		err := r.applyRound(rounds.firstIndex+uint64(roundIndex), entry)
-		readStart := time.Now()
-		applyCPUTime += readThreadTime() - cpuTimeBefore
-		for _, read := range reads.Commands {
-			if response := r.Read(read.Request, nil); getOutcome(response) != read.Token {
-				err = fmt.Errorf("%v returned %v, expected outcome %d", read.Request, response, read.Token)
+		endIndex := min(int(time.Since(loadStart) / *roundInterval)+1, roundIndex+maxRoundsPerApply, rounds.roundCount)
+		for ; roundIndex < endIndex; roundIndex++ {
+			index := rounds.firstIndex + uint64(roundIndex)
+			entries = append(entries, Entry{Index: index, Term: 1, EncodedBody: rounds.readMessage(b)})
+			reads = append(reads, new(logwire.CommandBatch))
+			if err := reads[len(reads)-1].UnmarshalVTUnsafe(rounds.readMessage(b)); err != nil {
+				b.Fatal(err)
 			}
 		}
-		if err != nil || decodeErr != nil {
-			b.Fatal(errors.Join(decodeErr, err))
+		applyStart, cpuTimeBefore := time.Now(), readThreadTime()
+		applyErr := r.applyRounds(entries...)
+		readStart := time.Now()
+		applyCPUTime += readThreadTime() - cpuTimeBefore
+		addedReadCount, readErr := r.readRounds(reads)
+		if applyErr != nil || readErr != nil {
+			b.Fatal(errors.Join(applyErr, readErr))
 		}
 		readTime, applyTime = readTime+time.Since(readStart), applyTime+readStart.Sub(applyStart)
-		readCount += len(reads.Commands)
+		readCount += addedReadCount
 		applyTimes = append(applyTimes, readStart.Sub(applyStart))
 	}
 	slices.Sort(applyTimes)
@@ -328,7 +348,7 @@ func runSteadyLoad(b *testing.B, size fleetSize) {
 	for index := rounds.firstIndex; index <= expected.Index; index++ {
 		if entry, _ := rounds.readMessage(b), rounds.readMessage(b); index > r.Position().Index {
 			start = time.Now()
-			err := r.applyRound(index, entry)
+			err := r.applyRounds(Entry{Index: index, Term: 1, EncodedBody: entry})
 			replayTime += time.Since(start)
 			require.NoError(b, err)
 		}
