@@ -88,7 +88,8 @@ type Machine struct {
 	registry *registry.Table
 
 	// The remaining fields belong to the goroutine that calls Apply.
-	decoder logwire.EntryDecoder
+	decoders       [entriesPerPrefetch]logwire.EntryDecoder
+	filePrefetcher *files.Prefetcher
 	// defersLargeSteps is set in an entry without an expiry batch.
 	defersLargeSteps bool
 	// deferredRemovals is keyed by session ID.
@@ -109,12 +110,8 @@ type committedState struct {
 // UNAVAILABLE.
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, 0, len(entries))}
-	for index := 0; index < len(entries) && m.getFailure() == nil; index++ {
-		m.applyEntry(&entries[index], gatewayNonce, &output)
-		if m.getFailure() == nil {
-			output.Checksums = append(output.Checksums, m.tx.Header.Checksum)
-			m.commit()
-		}
+	for group := range slices.Chunk(entries, entriesPerPrefetch) {
+		m.applyEntries(group, gatewayNonce, &output)
 	}
 	if err := m.getFailure(); err != nil {
 		return Output{}, err
@@ -132,17 +129,40 @@ func (m *Machine) GetSubscribers() *registry.Listing { return m.registry.GetList
 // NewestIndex returns the last entry that Apply has begun. No earlier read has observed a later one.
 func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
 
-func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
-	body := entry.Body
-	if entry.EncodedBody != nil {
-		defer m.decoder.Reset()
-		var err error
-		body, err = m.decoder.Decode(entry.EncodedBody)
-		if err != nil {
-			m.recordFailure(fmt.Errorf("decode entry %d: %w", entry.Index, err))
-			return
+// applyEntries decodes up to entriesPerPrefetch entries, and starts all their reads from the disk before it applies
+// the first.
+func (m *Machine) applyEntries(entries []Entry, gatewayNonce uint64, output *Output) {
+	defer func() {
+		for index := range entries {
+			m.decoders[index].Reset()
+		}
+	}()
+	var bodies [entriesPerPrefetch]*logwire.Entry
+	var decodeErrors [entriesPerPrefetch]error
+	for index := range entries {
+		bodies[index] = entries[index].Body
+		if encoded := entries[index].EncodedBody; encoded != nil {
+			bodies[index], decodeErrors[index] = m.decoders[index].Decode(encoded)
+		}
+		if decodeErrors[index] == nil {
+			m.filePrefetcher.AddEntry(bodies[index])
 		}
 	}
+	m.filePrefetcher.Flush()
+	for index := 0; index < len(entries) && m.getFailure() == nil; index++ {
+		if err := decodeErrors[index]; err != nil {
+			m.recordFailure(fmt.Errorf("decode entry %d: %w", entries[index].Index, err))
+			return
+		}
+		m.applyEntry(&entries[index], bodies[index], gatewayNonce, output)
+		if m.getFailure() == nil {
+			output.Checksums = append(output.Checksums, m.tx.Header.Checksum)
+			m.commit()
+		}
+	}
+}
+
+func (m *Machine) applyEntry(entry *Entry, body *logwire.Entry, gatewayNonce uint64, output *Output) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if entry.Index <= m.tx.Header.Index {

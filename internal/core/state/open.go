@@ -41,6 +41,7 @@ func newMachine(store kv.Store, tx *txn.Txn) *Machine {
 	m.groups = groups.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks)
 	m.locks.SetObserver(m.groups)
 	m.files = files.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks.CheckSequencer)
+	m.filePrefetcher = files.NewPrefetcher(store)
 	m.trees = files.NewTreeReader(store, m.acl)
 	m.results = results.NewTable(tx, m.acl, m.quotas, m.sessions, results.Executor{
 		Execute: m.execute, CheckDiskPressure: m.checkDiskPressure, IsRemoval: m.isRemoval,

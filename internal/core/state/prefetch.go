@@ -5,6 +5,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
 
+// entriesPerPrefetch entries of a backlog wait for the disk together, so a member with a slow disk gets faster as it
+// falls behind.
+const entriesPerPrefetch = 8
+
 // prefetchSessions loads the sessions of commands, and their last results, into the CPU's cache. It
 // returns for how many commands it has: at least one.
 func (m *Machine) prefetchSessions(commands []*logwire.Command) (commandCount int) {

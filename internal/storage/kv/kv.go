@@ -61,9 +61,16 @@ type Batch interface {
 	Commit(appliedIndex uint64) error
 }
 
+// Prefetcher lets the disk serve many reads at once, for a reader that then looks its keys up one at a time.
+type Prefetcher interface {
+	// Prefetch starts reading the records of keys from the disk. It changes no result, and may reorder keys.
+	Prefetch(keys [][]byte)
+}
+
 // Store has one writer and any number of readers.
 type Store interface {
 	Reader
+	Prefetcher
 	// NewBatch requires that the previous batch has been committed.
 	NewBatch() Batch
 	NewView() View

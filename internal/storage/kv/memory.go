@@ -163,3 +163,6 @@ func (b *memoryBatch) Commit(appliedIndex uint64) error {
 	b.store.current = memoryView{tree: b.tree, appliedIndex: appliedIndex}
 	return nil
 }
+
+// Prefetch implements Prefetcher, and has no effect.
+func (s *MemoryStore) Prefetch([][]byte) {}

@@ -26,6 +26,7 @@ type Lifetime interface {
 // BaseStore is the durable store under a WriteBehindStore.
 type BaseStore interface {
 	Reader
+	Prefetcher
 	NewView() View
 	DurableIndex() uint64
 	// Write atomically and durably performs the writes of copyWrites, the effects of the log up to appliedIndex.
@@ -161,6 +162,20 @@ func (s *WriteBehindStore) getFailureLocked() error { return cmp.Or(s.flushError
 // Get implements Reader. It holds no lock during visit.
 func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool, error) {
 	return s.getExcept(nil, key, hashKey(key), visit)
+}
+
+// Prefetch implements Prefetcher, for the keys whose newest records are not in memory.
+func (s *WriteBehindStore) Prefetch(keys [][]byte) {
+	storedCount := 0
+	for index, key := range keys {
+		if _, source, _ := s.getBuffered(nil, key, hashKey(key)); source != nil {
+			source.release()
+		} else {
+			keys[index], keys[storedCount] = keys[storedCount], key
+			storedCount++
+		}
+	}
+	s.base.Prefetch(keys[:storedCount])
 }
 
 // getExcept skips searched, a delta that does not determine key.
