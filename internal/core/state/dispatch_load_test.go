@@ -189,7 +189,9 @@ func (l *dispatchLoad) startJob(isContended bool) {
 	}
 	l.scheduleAction(duration, func() {
 		release()
-		l.freeLockPaths = append(l.freeLockPaths, path)
+		if *reusesLockPaths {
+			l.freeLockPaths = append(l.freeLockPaths, path)
+		}
 	})
 }
 

@@ -41,6 +41,7 @@ var (
 	steadyDuration    = flag.Duration("load-duration", 30*time.Second, "duration of the load")
 	roundInterval     = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
 	hasColdPageCache  = flag.Bool("cold-page-cache", false, "evict the state from the page cache before the load")
+	reusesLockPaths   = flag.Bool("reuse-lock-paths", true, "as the drill does; otherwise each job has a new lock")
 	steadyProfilePath = flag.String("load-profile", "", "file for a CPU profile of the load")
 	preloadPath       = flag.String("preload-directory", "",
 		"data directory that keeps the preloaded files for later runs, on the file system of TMPDIR")
