@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
-	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -24,9 +23,6 @@ func (t *Table) DropHistories() {
 // EventsPerHistoryChunk divides the number of keys that the store has to compact.
 const EventsPerHistoryChunk = 8
 
-// maxChunkHashCount covers 12,000 busy locks, in about 5 MB.
-const maxChunkHashCount = 200_000
-
 func buildHistoryHeadKey[Path string | []byte](buffer []byte, generation uint64, path Path) []byte {
 	return append(append(codec.BuildNumberKey(buffer, codec.KindLockHistory, generation), path...), 0)
 }
@@ -42,11 +38,11 @@ func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wir
 	history, owner := &t.tx.Header.LockHistory, t.sessions.Get(c.Session)
 	t.key = buildHistoryHeadKey(t.key, history.Generation, t.GetPath(c.Lock))
 	var eventCount uint64
-	value, found := t.tx.Writes.Get(t.key)
+	cached, value := t.readHistoryHead(t.key)
 	fields, mismatch := splitHistoryRecord(t.key, value)
-	head, headHash := codec.NewDecoder(fields), codec.AbsentRecord
-	if found {
-		eventCount, headHash = head.ReadNumber(), codec.HashRecord(t.key, value)
+	head := codec.NewDecoder(fields)
+	if len(value) > 0 {
+		eventCount = head.ReadNumber()
 		t.tx.Writes.RecordError(head.GetError("lock history head"))
 	}
 	t.beginHistoryRecord(eventCount + 1)
@@ -62,12 +58,12 @@ func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wir
 	if (eventCount+1)%EventsPerHistoryChunk == 0 {
 		chunkKey := t.appendRingIndex(t.key, eventCount/EventsPerHistoryChunk)
 		t.sealHistoryRecord(chunkKey, mismatch)
-		t.writeHistoryChunk(chunkKey, t.value, isRingFull)
+		t.writeHistoryChunk(cached, chunkKey, isRingFull)
 		t.beginHistoryRecord(eventCount + 1)
 		mismatch = 0
 	}
 	t.sealHistoryRecord(t.key, mismatch)
-	t.tx.Writes.Replace(t.key, t.value, headHash)
+	t.histories.setHead(cached, t.value, t.tx.Writes.Replace(t.key, t.value, cached.headHash))
 
 	if history.GenerationBytes >= t.tx.Bounds.LockHistoryGenerationBytes {
 		t.tx.Writes.DeleteRange([]byte{codec.KindLockHistory},
@@ -76,20 +72,27 @@ func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wir
 	}
 }
 
-// writeHistoryChunk remembers the chunk's hash. A busy lock would otherwise read each chunk from the disk to replace
-// it. Only a full ring can have a record at key.
-func (t *Table) writeHistoryChunk(key, value []byte, isRingFull bool) {
-	keyHash := slab.HashBytes(key)
-	previous, isKnown := t.chunkHashes[keyHash]
-	if !isRingFull {
-		previous = codec.AbsentRecord
-	} else if !isKnown {
-		previous = t.tx.Writes.FindHash(key)
+// readHistoryHead returns the cached record of a head, and its value, which is empty if the store has none.
+func (t *Table) readHistoryHead(key []byte) (*cachedHistory, []byte) {
+	cached, isNew := t.histories.findOrInsert(key)
+	if !isNew {
+		return cached, t.histories.text.Get(cached.head)
 	}
-	if t.chunkHashes == nil || len(t.chunkHashes) == maxChunkHashCount {
-		t.chunkHashes = map[uint64]codec.RecordHash{}
+	value, found := t.tx.Writes.Get(key)
+	if found {
+		cached.headHash = codec.HashRecord(key, value)
 	}
-	t.chunkHashes[keyHash] = t.tx.Writes.Replace(key, value, previous)
+	return cached, value
+}
+
+// writeHistoryChunk stores t.value at key, which ends with its position in the ring. Only a full ring can have a record
+// there.
+func (t *Table) writeHistoryChunk(cached *cachedHistory, key []byte, isRingFull bool) {
+	hash := &cached.chunkHashes[key[len(key)-1]-1]
+	if isRingFull && *hash == codec.AbsentRecord {
+		*hash = t.tx.Writes.FindHash(key)
+	}
+	*hash = t.tx.Writes.Replace(key, t.value, *hash)
 }
 
 // historyChunk is a decoded head or chunk. It has the events with indexes from startIndex.

@@ -80,8 +80,7 @@ type Table struct {
 	delayTimers   slab.TimerHeap
 	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
 	changeIndexes [4096]uint64
-	// chunkHashes has the hashes of recently written chunks of the lock history, by the hash of their key.
-	chunkHashes map[uint64]codec.RecordHash
+	histories     historyCache
 
 	// The remaining fields are scratch space.
 	key, value []byte

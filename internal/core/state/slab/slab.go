@@ -160,3 +160,6 @@ func (s *Slab[Record]) AllocateInitial(recordCount int) {
 	s.Reserve(recordCount)
 	s.newest = Reference(recordCount)
 }
+
+// GetSizeBytes returns the memory of a, including its free blocks.
+func (a *Arena) GetSizeBytes() int { return len(a.pages) * arenaPageBytes }
