@@ -22,6 +22,7 @@ func (m *Machine) prefetchSessions(commands []*logwire.Command) (commandCount in
 	}
 	m.sessions.PrefetchIDs(m.renewedIDs, func(*sessions.Session) uint64 { return 0 })
 	m.results.PrefetchRequesters(m.requesterIDs)
+	m.sessions.PrefetchIDs(m.requesterIDs, m.locks.PrefetchOwner)
 	m.renewedIDs, m.requesterIDs = m.renewedIDs[:0], m.requesterIDs[:0]
 	return commandCount
 }

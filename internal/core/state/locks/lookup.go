@@ -95,6 +95,17 @@ func (t *Table) Prefetch(commands []*logwire.Command) {
 	}
 }
 
+// PrefetchOwner loads what a new claim of owner and its history need into the CPU's cache, and returns a part of it.
+func (t *Table) PrefetchOwner(owner *sessions.Session) (loaded uint64) {
+	if name := t.sessions.GetName(owner); len(name) > 0 {
+		loaded = uint64(name[0])
+	}
+	if owner.Claims.Last != slab.None {
+		loaded += uint64(t.getSessionLinks(owner.Claims.Last).Next)
+	}
+	return loaded
+}
+
 // getLockPath returns the path of the lock that request most likely needs, or "".
 func getLockPath(request *wire.Request) string {
 	switch operation := request.GetOperation().(type) {
