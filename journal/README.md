@@ -56,6 +56,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [supported-releases](supported-releases.md): Only the previous release runs beside this one, and the handshake refuses the others.
 - [rolling-upgrade](rolling-upgrade.md): The upgrade to state format 4 is rolling. **Partly superseded** by [supported-releases](supported-releases.md).
 - [file-store](file-store.md): A store of its own replaces Pebble for the state.
+- [state-packages](state-packages.md): Each table of the state machine has a package.
+- [one-log](one-log.md): One log is enough for 100,000 workers, and what made applying it cheaper.
 
 ## The request path
 
@@ -115,6 +117,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [served-shards](served-shards.md): Workers prepare for shards, and failures are blamed on a worker or a shard.
 - [shard-handover](shard-handover.md): Why planned moves left shards unowned.
 - [planner-rounds](planner-rounds.md): One round of the planner makes many commands.
+- [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 
 ## Security and operations
