@@ -54,6 +54,9 @@ primary. Each failover would then have lost or renewed it, and a gateway that ha
 A renewal is one small command in 4 s, and gets no result: the gateway sees its effect in the directory. If two processes have one name,
 the later one keeps it. In the first version each replaced the other four times a second.
 
+**Only a backlog of connections at over half of the gateways slows the lease clock.** In the first version one gateway's backlog did. A gateway that was
+stopped for 1.5 s again and again then delayed the expiry of a 12 s session to 29 s, although its clients had other members to use.
+
 **A gateway pulls its snapshot.** A voter pushes one to a member whose address it knows. A new gateway has no registration yet, so
 it dials its source, and the parent answers on the connection that the child has opened.
 

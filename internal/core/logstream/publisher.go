@@ -131,8 +131,9 @@ func (p *Publisher) HasChildren() bool { return len(p.children) > 0 }
 
 // Load describes the clients of a part of the tree.
 type Load struct {
-	ConnectionCount      uint32
-	HasConnectionBacklog bool
+	ConnectionCount uint32
+	// BackloggedGatewayCount counts the gateways with a backlog of connections.
+	BackloggedGatewayCount uint32
 }
 
 // GetLoad returns the load of the subscribers that have chosen this parent. Each also counts as a connection.
@@ -140,7 +141,7 @@ func (p *Publisher) GetLoad() (load Load) {
 	for _, c := range p.children {
 		if c.isStreaming() {
 			load.ConnectionCount += 1 + c.subscription.ConnectionCount
-			load.HasConnectionBacklog = load.HasConnectionBacklog || c.subscription.HasConnectionBacklog
+			load.BackloggedGatewayCount += c.subscription.BackloggedGatewayCount
 		}
 	}
 	return load

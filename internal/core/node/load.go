@@ -30,9 +30,11 @@ func (n *Node) reportLoad() {
 	current.load.ConnectionCount += current.ownConnectionCount
 	if current.Core != nil {
 		current.Core.SetConnectionCount(current.load.ConnectionCount)
-		current.Core.Proposer().SetChildBacklog(current.load.HasConnectionBacklog)
+		current.Core.Proposer().SetChildBacklog(current.load.BackloggedGatewayCount)
 		return
 	}
-	current.load.HasConnectionBacklog = current.load.HasConnectionBacklog || n.now < n.backlogUntil
+	if n.now < n.backlogUntil {
+		current.load.BackloggedGatewayCount++
+	}
 	current.Subscriber.SetLoad(current.load)
 }

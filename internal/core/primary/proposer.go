@@ -27,8 +27,8 @@ type Proposer struct {
 
 	diskPressure diskPressure
 	outageDetector
-	// hasChildBacklog is for the next heartbeat reply.
-	hasChildBacklog bool
+	// backloggedChildCount is for the next heartbeat reply.
+	backloggedChildCount uint32
 	// The next three fields are from the latest heartbeat.
 	primaryStateFormat uint32
 	primaryCreditBytes int
@@ -51,6 +51,8 @@ type termState struct {
 	pacer   slicePacer
 	credit  creditGranter
 	upgrade formatUpgrade
+	// backlogs holds a report from each voter below which a gateway has a backlog of connections.
+	backlogs []backlogReport
 }
 
 func newTermState(number uint64, now time.Duration) *termState {
@@ -108,9 +110,7 @@ func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerw
 	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
 	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
-	if reply.HasConnectionBacklog {
-		p.ReportConnectionBacklog()
-	}
+	p.recordGatewayBacklog(raftID, reply.BackloggedGatewayCount)
 }
 
 // CompleteMessage adds this package's fields to an outgoing heartbeat, heartbeat reply or status.
@@ -121,7 +121,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
-		reply.SupportedStateFormat, reply.HasConnectionBacklog = state.FormatVersion, p.hasChildBacklog
+		reply.SupportedStateFormat, reply.BackloggedGatewayCount = state.FormatVersion, p.backloggedChildCount
 	case message.Status != nil:
 		p.completeStatus(message.Status)
 	}

@@ -131,7 +131,7 @@ func (c *Core) sendSubscriptions() {
 				subscription.StoredIndex = c.log.StoredIndex()
 			}
 			subscription.ConnectionCount = s.load.ConnectionCount
-			subscription.HasConnectionBacklog = s.load.HasConnectionBacklog
+			subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount
 		}
 		s.contacts = append(s.contacts, name)
 		c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})

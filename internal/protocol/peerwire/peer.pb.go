@@ -522,8 +522,8 @@ type Subscription struct {
 	ConfigurationChecksum uint64 `protobuf:"fixed64,6,opt,name=configuration_checksum,json=configurationChecksum,proto3" json:"configuration_checksum,omitempty"`
 	// The client connections of the subscriber and of its own children.
 	ConnectionCount uint32 `protobuf:"varint,7,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
-	// Clients of the subscriber or of its children wait until their connections are accepted.
-	HasConnectionBacklog bool `protobuf:"varint,8,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
+	// The number of gateways, among the subscriber and its children, whose clients wait to be accepted.
+	BackloggedGatewayCount uint32 `protobuf:"varint,8,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
 	// That of the subscriber's TreeDirectory.
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
 	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
@@ -612,11 +612,11 @@ func (x *Subscription) GetConnectionCount() uint32 {
 	return 0
 }
 
-func (x *Subscription) GetHasConnectionBacklog() bool {
+func (x *Subscription) GetBackloggedGatewayCount() uint32 {
 	if x != nil {
-		return x.HasConnectionBacklog
+		return x.BackloggedGatewayCount
 	}
-	return false
+	return 0
 }
 
 func (x *Subscription) GetDirectoryChecksum() uint64 {
@@ -1797,9 +1797,9 @@ type HeartbeatReply struct {
 	SupportedStateFormat uint32               `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	DiskPressure         logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	// As in Subscription, for the sender's children.
-	HasConnectionBacklog bool `protobuf:"varint,90,opt,name=has_connection_backlog,json=hasConnectionBacklog,proto3" json:"has_connection_backlog,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	BackloggedGatewayCount uint32 `protobuf:"varint,90,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1909,11 +1909,11 @@ func (x *HeartbeatReply) GetDiskPressure() logwire.DiskPressure {
 	return logwire.DiskPressure(0)
 }
 
-func (x *HeartbeatReply) GetHasConnectionBacklog() bool {
+func (x *HeartbeatReply) GetBackloggedGatewayCount() uint32 {
 	if x != nil {
-		return x.HasConnectionBacklog
+		return x.BackloggedGatewayCount
 	}
-	return false
+	return 0
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -3361,7 +3361,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vlag_entries\x18\x02 \x01(\x04R\n" +
 	"lagEntries\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xab\x03\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xaf\x03\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3369,8 +3369,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ereceived_index\x18\x04 \x01(\x04R\rreceivedIndex\x12!\n" +
 	"\fstored_index\x18\x05 \x01(\x04R\vstoredIndex\x125\n" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
-	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x124\n" +
-	"\x16has_connection_backlog\x18\b \x01(\bR\x14hasConnectionBacklog\x12-\n" +
+	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x128\n" +
+	"\x18backlogged_gateway_count\x18\b \x01(\rR\x16backloggedGatewayCount\x12-\n" +
 	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
@@ -3481,7 +3481,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xdd\x03\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xe1\x03\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -3493,8 +3493,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
 	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x124\n" +
-	"\x16has_connection_backlog\x18Z \x01(\bR\x14hasConnectionBacklog\"r\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
+	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +

@@ -477,13 +477,8 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x49
 	}
-	if m.HasConnectionBacklog {
-		i--
-		if m.HasConnectionBacklog {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.BackloggedGatewayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackloggedGatewayCount))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1527,13 +1522,8 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasConnectionBacklog {
-		i--
-		if m.HasConnectionBacklog {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.BackloggedGatewayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackloggedGatewayCount))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3052,8 +3042,8 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.ConnectionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectionCount))
 	}
-	if m.HasConnectionBacklog {
-		n += 2
+	if m.BackloggedGatewayCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackloggedGatewayCount))
 	}
 	if m.DirectoryChecksum != 0 {
 		n += 9
@@ -3501,8 +3491,8 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	if m.SupportedStateFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedStateFormat))
 	}
-	if m.HasConnectionBacklog {
-		n += 3
+	if m.BackloggedGatewayCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackloggedGatewayCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5206,9 +5196,9 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasConnectionBacklog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedGatewayCount", wireType)
 			}
-			var v int
+			m.BackloggedGatewayCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5218,12 +5208,11 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasConnectionBacklog = bool(v != 0)
 		case 9:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChecksum", wireType)
@@ -7926,9 +7915,9 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 90:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasConnectionBacklog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedGatewayCount", wireType)
 			}
-			var v int
+			m.BackloggedGatewayCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7938,12 +7927,11 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasConnectionBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12281,9 +12269,9 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasConnectionBacklog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedGatewayCount", wireType)
 			}
-			var v int
+			m.BackloggedGatewayCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12293,12 +12281,11 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasConnectionBacklog = bool(v != 0)
 		case 9:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryChecksum", wireType)
@@ -14993,9 +14980,9 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 90:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasConnectionBacklog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackloggedGatewayCount", wireType)
 			}
-			var v int
+			m.BackloggedGatewayCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15005,12 +14992,11 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasConnectionBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

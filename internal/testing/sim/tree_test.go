@@ -141,14 +141,24 @@ func runCutOffSubtree(s *simulation) {
 
 // The paused client stands for one whose connection waits in the backlog of a gateway.
 func runGatewayBacklog(s *simulation) {
-	leaf := s.startTree(newTreeSettings(3), 8)
+	s.startTree(newTreeSettings(3), 8)
+	runWithBacklog := func(gatewayCount int, duration time.Duration) {
+		const reportInterval = 100 * time.Millisecond
+		for range duration / reportInterval {
+			for _, h := range s.gateways[:gatewayCount] {
+				h.process.post(node.Func((*node.Node).ReportConnectionBacklog))
+			}
+			s.runFor(reportInterval)
+		}
+	}
 	c := s.addClientWithSession(wire.DefaultSessionLease)
 	s.pause(&c.tasks)
-	const reportInterval = 100 * time.Millisecond
-	for range 2 * wire.DefaultSessionLease / reportInterval {
-		leaf.process.post(node.Func((*node.Node).ReportConnectionBacklog))
-		s.runFor(reportInterval)
-	}
+	runWithBacklog(4, wire.DefaultSessionLease+time.Second)
+	s.requireTrue(s.model.findSession(c.session.id) == nil, "a backlog of half the gateways delays no expiry")
+
+	c = s.addClientWithSession(wire.DefaultSessionLease)
+	s.pause(&c.tasks)
+	runWithBacklog(5, 2*wire.DefaultSessionLease)
 	s.requireTrue(s.model.findSession(c.session.id) != nil, "the session has outlasted two leases")
 	s.runFor(wire.DefaultSessionLease)
 	s.requireTrue(s.model.findSession(c.session.id) == nil, "the session expires after the backlog")

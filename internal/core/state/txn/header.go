@@ -26,6 +26,8 @@ type Position struct {
 	NeedsClock bool
 	// HasDueWork is true if the last entry left expirations to the next. ReadPosition does not set it.
 	HasDueWork bool
+	// SubscriberCount is the number of registrations.
+	SubscriberCount uint64
 }
 
 // Header holds every scalar of the state. It is stored as Format, a varint, followed by the fields
@@ -97,7 +99,7 @@ func (h *Header) GetPosition(metadata []byte) Position {
 	return Position{
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
 		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(),
-		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
+		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock, SubscriberCount: h.SubscriberCount,
 	}
 }
 
