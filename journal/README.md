@@ -25,6 +25,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [package-moves](package-moves.md): Applying the log no longer needs a Raft member, and each protocol has its own package.
 - [commit-path](commit-path.md): The waits that were removed from a write.
 - [gateway-only-conversion](gateway-only-conversion.md): Gateway-only learners become subscribers after the upgrade, and stay in the membership.
+- [gateway-certificates](gateway-certificates.md): Gateways share a certificate that cannot vote or act as an operator.
 - [gateway-results](gateway-results.md): A gateway takes a mutation's result from its own replica.
 - [master-lease](master-lease.md): The master lease uses lockcell's own heartbeat. **Partly superseded** by [stopped-clocks](stopped-clocks.md).
 - [stopped-clocks](stopped-clocks.md): By default reads rely on no clock, because a hypervisor can stop it.

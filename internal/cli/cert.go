@@ -94,15 +94,16 @@ func newCertIssueCommand() *cobra.Command {
 		Use:   "issue NAME",
 		Short: "Create NAME.crt and NAME.key, signed by the CA",
 		Long: "Create NAME.crt and NAME.key, signed by the CA.\n\n" +
-			"NAME is the --name of a replica, or the principal that ACLs refer to.",
+			"NAME is the --name of a replica, or the principal that ACLs refer to.\n" +
+			"Any number of members with \"serve --role gateway\" can share one certificate with --role gateway.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.issueCertificate(command.OutOrStdout(), arguments[0])
 		},
 	}
 	flags.register(command, pki.DefaultCertificateValidity)
-	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator or replica")
-	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil, "DNS names and IP `addresses` of a replica's HTTP API, besides loopback")
+	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator, replica or gateway")
+	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil, "DNS names and IP `addresses` of a member's HTTP API, besides loopback")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`directory` for the new files (default: --ca-dir)")
 	return command
 }
@@ -116,7 +117,7 @@ func (f *issueFlags) issueCertificate(output io.Writer, name string) error {
 		return err
 	}
 	request := pki.CertificateRequest{Name: name, Role: pki.Role(strings.ToLower(f.role)), Hosts: f.hosts, Validity: validity}
-	if request.Role == pki.RoleReplica {
+	if request.Role.ServesClients() {
 		request.Hosts = append(request.Hosts, "localhost", "127.0.0.1", "::1")
 		slices.Sort(request.Hosts)
 		request.Hosts = slices.Compact(request.Hosts)

@@ -132,5 +132,8 @@ func describeError(command *cobra.Command, err error) errorReport {
 	if hinted, ok := errors.AsType[*hintError](err); ok {
 		report.Hint = hinted.hint
 	}
+	if strings.Contains(report.Message, wire.RestrictedGatewayText) {
+		report.Hint = "List only voters in --endpoints."
+	}
 	return report
 }

@@ -134,6 +134,7 @@ func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 	}
 	config.Credentials, err = pki.Load(pki.Files{
 		CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, ReplicaName: config.Name, Logger: config.Logger,
+		IsGateway: config.Role == server.RoleGateway,
 	})
 	return err
 }

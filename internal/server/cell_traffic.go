@@ -78,6 +78,9 @@ func (s *server) receiveTrafficExchange(peer string, exchange *peerwire.TrafficE
 		return
 	}
 	if request := exchange.Request; request != nil {
+		if wire.ValidateRequest(&wire.Request{Operation: &wire.Request_GetTraffic{GetTraffic: request}}) != nil {
+			return // A restricted gateway must not occupy the recorder for longer than a client can.
+		}
 		sample, failure := s.traffic.TakeSample(func() { s.sleep(request.GetDuration()) })
 		if failure == nil {
 			// A row can be among the busiest of the cell without being so on any member.

@@ -36,17 +36,21 @@ func (s nodeEffects) CountQueuedBytes(peer string) int { return s.mesh.CountGate
 func (s nodeEffects) SetPeers(addressByName map[string]string) { s.mesh.SetPeers(addressByName) }
 
 // HandleMessage implements transport.Handler.
-func (s *server) HandleMessage(peer string, encoded []byte) error {
+func (s *server) HandleMessage(peer string, isRestricted bool, encoded []byte) error {
 	message := &peerwire.PeerMessage{}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
 	}
-	if round := message.HeartbeatReply.GetRound(); round != 0 {
-		s.metrics.latency.RecordHeartbeatReply(peer, time.Duration(round))
-	}
 	if message.Traffic != nil {
 		go s.receiveTrafficExchange(peer, message.Traffic)
 		return nil
+	}
+	if isRestricted {
+		s.inbox.PutWithoutWakeup(node.RestrictedMessage{Peer: peer, Body: message})
+		return nil
+	}
+	if round := message.HeartbeatReply.GetRound(); round != 0 {
+		s.metrics.latency.RecordHeartbeatReply(peer, time.Duration(round))
 	}
 	if message.Advertisement != nil || message.MemberDirectory != nil {
 		s.inbox.PutWithoutWakeup(node.Func(func(n *node.Node) { s.directory.receive(n, peer, message) }))
@@ -57,9 +61,9 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 }
 
 // HandleStream implements transport.Handler.
-func (s *server) HandleStream(peer string, stream net.Conn) {
+func (s *server) HandleStream(peer string, isRestricted bool, stream net.Conn) {
 	if current := s.engine.Load(); current != nil {
-		if err := current.serveStream(stream); err != nil {
+		if err := current.serveStream(stream, isRestricted); err != nil {
 			s.logger.Warn("the transfer of a snapshot failed", "peer", peer, "cause", err)
 		}
 	}

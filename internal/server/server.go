@@ -19,6 +19,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/trust"
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/audit"
@@ -84,6 +85,9 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{
 		config: config, logger: config.Logger,
 		gatewayNonce: consensus.NewRandomID(newRandom()), loopEnded: make(chan struct{}),
+	}
+	if config.Credentials.HasGatewayRole() {
+		s.gatewayNonce |= trust.RestrictedNonceBit
 	}
 	s.engineProblem.Store("the replica is starting")
 	s.audit = audit.NewLog(cmp.Or(config.AuditHandlers, audit.ShareHandler(s.logger.Handler())))

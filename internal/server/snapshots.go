@@ -131,7 +131,7 @@ func (e *engine) writeSnapshot(ctx context.Context, w io.Writer) error {
 }
 
 // serveStream serves a stream that a primary or a subscriber has dialed.
-func (e *engine) serveStream(connection net.Conn) error {
+func (e *engine) serveStream(connection net.Conn, isRestricted bool) error {
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
 	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
 	header := &peerwire.PeerMessage{}
@@ -140,6 +140,9 @@ func (e *engine) serveStream(connection net.Conn) error {
 	}
 	if header.SnapshotRequest != nil {
 		return e.serveSnapshot(connection, header.SnapshotRequest)
+	}
+	if isRestricted {
+		return errors.New("a member with a gateway certificate cannot push a snapshot")
 	}
 	return e.receiveSnapshot(connection, header, e.offerSnapshot)
 }

@@ -29,6 +29,7 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 		Zone:          config.Zone,
 		Voters:        voters,
 		IsMember:      config.Role != RoleGateway,
+		IsRestricted:  config.Credentials.HasGatewayRole(),
 		Timing:        config.Timing,
 		PeerAddress:   config.Peers[config.Name],
 		ClientAddress: addresses.ClientAddress,

@@ -23,5 +23,5 @@ func (g *Gateway) takeUnsentDirectory(c *Client) *wire.MemberDirectory {
 		return nil
 	}
 	c.sentDirectoryChecksum = g.directory.Checksum
-	return g.directory
+	return g.directory.SelectUsable(c.Caller.GetOperator())
 }

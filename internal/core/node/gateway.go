@@ -5,6 +5,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/trust"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -12,6 +13,12 @@ import (
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 
 func (n *Node) routeCall(call *router.Call) {
+	if n.isRestricted { // The voters would refuse it too, but their error does not pass a relay.
+		if failure := trust.CheckAuthority(call.Request, call.Caller); failure != nil {
+			n.internal = append(n.internal, Func(func(*Node) { call.Done(&wire.Response{Error: failure}) }))
+			return
+		}
+	}
 	switch call.Request.GetOperation().(type) {
 	case *wire.Request_GetStatus, *wire.Request_InitializeCell, *wire.Request_ConfirmDisk, *wire.Request_GetTraffic:
 		n.effects.ExecuteLocally(call)

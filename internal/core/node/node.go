@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/subscriber"
+	"github.com/rookline/lockcell/internal/core/trust"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -45,9 +46,11 @@ type Node struct {
 	// PollInterval is the mean time between two polls of the clients under load. With 0 they never wait.
 	PollInterval time.Duration
 
-	name    string
-	effects Effects
-	now     time.Duration
+	name string
+	// isRestricted says that the member has a gateway certificate.
+	isRestricted bool
+	effects      Effects
+	now          time.Duration
 
 	// replica is nil while the data directory is being opened or replaced. cellID, genesis and machine outlive it.
 	replica *Replica
@@ -94,9 +97,10 @@ type Node struct {
 	contactedPeers []string
 }
 
-// New returns the node of the replica called name. gatewayNonce is random, and not 0.
+// New returns the node of the replica called name. gatewayNonce is random apart from trust.RestrictedNonceBit,
+// and not 0.
 func New(name string, gatewayNonce uint64, effects Effects, limits gateway.Limits, clients gateway.Effects) *Node {
-	n := &Node{name: name, effects: effects}
+	n := &Node{name: name, effects: effects, isRestricted: gatewayNonce&trust.RestrictedNonceBit != 0}
 	n.gateway = gateway.New(limits, n.routeCall, clients)
 	n.router = router.New(name, gatewayNonce, routerEffects{n})
 	return n

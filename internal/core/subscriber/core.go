@@ -54,7 +54,9 @@ type Options struct {
 	Voters map[string]string
 	// IsMember says that the process has no --role gateway. It requires replica.IsSubscribingMember.
 	IsMember bool
-	Timing   timing.Settings
+	// IsRestricted says that the process has a gateway certificate. Only then does it use others that have one.
+	IsRestricted bool
+	Timing       timing.Settings
 	// MaxSpoolBytes bounds the stored entries that are not applied, as during the transfer of a snapshot.
 	MaxSpoolBytes uint64
 	// RoutesDirectly sends commands and read-index requests to the primary and the voters, and not to the parent. That

@@ -70,9 +70,15 @@ func (c *Core) updateCandidates() {
 			addressByName[member.Name] = member.PeerAddress
 		}
 	}
-	c.members.all = topology.ListMembers(addressByName, c.log.Directory())
-	c.parents.SetCandidates(topology.ListParents(c.describeSelf(), c.members.all))
+	usable := &peerwire.TreeDirectory{Clients: c.log.Directory().GetClients()}
 	for _, listed := range c.log.Directory().GetSubscribers() {
+		if c.options.IsRestricted || !listed.IsRestricted {
+			usable.Subscribers = append(usable.Subscribers, listed)
+		}
+	}
+	c.members.all = topology.ListMembers(addressByName, usable)
+	c.parents.SetCandidates(topology.ListParents(c.describeSelf(), c.members.all))
+	for _, listed := range usable.Subscribers {
 		addressByName[listed.Name] = cmp.Or(addressByName[listed.Name], listed.PeerAddress)
 	}
 	delete(addressByName, c.options.Name)

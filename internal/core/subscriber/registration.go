@@ -26,7 +26,7 @@ func (c *Core) describeRegistration() *logwire.Registration {
 		Name: c.options.Name, Zone: c.options.Zone, IsReady: c.hasCaughtUp && !c.load.isActive,
 		PeerAddress: c.options.PeerAddress, ClientAddress: c.options.ClientAddress, HttpAddress: c.options.HTTPAddress,
 		Parent: c.parent.Name, LagMs: uint32(c.lag.GetLag().Milliseconds()), SupportedStateFormat: state.FormatVersion,
-		IsMember: c.options.IsMember,
+		IsMember: c.options.IsMember, IsRestricted: c.options.IsRestricted,
 	}
 }
 

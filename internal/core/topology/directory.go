@@ -29,7 +29,7 @@ func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *p
 		// The registration supersedes the addresses that a gateway-only member has advertised as a learner.
 		clients.Members = slices.DeleteFunc(clients.Members, func(m *wire.MemberAddresses) bool { return m == member })
 		directory.Subscribers = append(directory.Subscribers, &logwire.Registration{
-			Name: s.Name, Zone: s.Zone, IsReady: s.IsReady, IsMember: s.IsMember,
+			Name: s.Name, Zone: s.Zone, IsReady: s.IsReady, IsMember: s.IsMember, IsRestricted: s.IsRestricted,
 			PeerAddress: s.PeerAddress, ClientAddress: s.ClientAddress, HttpAddress: s.HttpAddress,
 		})
 		if s.IsReady {
@@ -39,6 +39,7 @@ func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *p
 				ClientAddress: s.ClientAddress,
 				HttpAddress:   s.HttpAddress,
 				GatewayOnly:   true,
+				IsRestricted:  s.IsRestricted,
 			})
 		}
 	}

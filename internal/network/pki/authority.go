@@ -99,14 +99,14 @@ func (r CertificateRequest) buildTemplate() (*x509.Certificate, error) {
 		BasicConstraintsValid: true,
 	}
 	switch r.Role {
-	case RoleReplica:
+	case RoleReplica, RoleGateway:
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	case RoleClient, RoleOperator:
 		if len(r.Hosts) > 0 {
-			return nil, fmt.Errorf("role %s cannot have hosts; only a replica serves clients", r.Role)
+			return nil, fmt.Errorf("role %s cannot have hosts; only a replica or a gateway serves clients", r.Role)
 		}
 	default:
-		return nil, fmt.Errorf("unknown role %q; expected replica, client or operator", r.Role)
+		return nil, fmt.Errorf("unknown role %q; expected replica, gateway, client or operator", r.Role)
 	}
 	for _, host := range r.Hosts {
 		switch address := net.ParseIP(host); {

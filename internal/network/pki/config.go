@@ -31,24 +31,26 @@ func (c *Credentials) HTTPConfig() *tls.Config {
 	return config
 }
 
-// PeerServerConfig returns the configuration for one connection accepted from the replica peerName.
+// PeerServerConfig returns the configuration for one connection accepted from the replica peerName, or from a gateway
+// certificate. The caller must limit the latter.
 func (c *Credentials) PeerServerConfig(peerName string) *tls.Config {
 	config := c.newServerConfig(tls.RequireAndVerifyClientCert, func(state tls.ConnectionState) error {
-		return c.current.Load().verifyReplica(state.PeerCertificates, peerName)
+		return c.current.Load().verifyMember(state.PeerCertificates, peerName, true)
 	})
 	config.SessionTicketsDisabled = true
 	return config
 }
 
-// PeerClientConfig returns the configuration for dialing the replica peerName.
-func (c *Credentials) PeerClientConfig(peerName string) *tls.Config {
+// PeerClientConfig returns the configuration for dialing the replica peerName. A gateway certificate proves no name, so
+// the caller decides whether it may answer.
+func (c *Credentials) PeerClientConfig(peerName string, acceptsGateway bool) *tls.Config {
 	config := newBaseConfig()
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the fastest in Go; see journal/tls.md
 	// VerifyConnection replaces the built-in verification, which cannot follow a reloaded CA file
 	// and identifies a server by its address instead of its role and name.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := c.getGeneration().verifyReplica(state.PeerCertificates, peerName); err != nil {
+		if err := c.getGeneration().verifyMember(state.PeerCertificates, peerName, acceptsGateway); err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		return nil
@@ -59,13 +61,13 @@ func (c *Credentials) PeerClientConfig(peerName string) *tls.Config {
 	return config
 }
 
-// ClientConfig returns a configuration that accepts any replica of the cell at any address, follows
+// ClientConfig returns a configuration that accepts any member of the cell at any address, follows
 // reloads and resumes sessions. It needs no ServerName. For nil credentials it returns nil.
 func (c *Credentials) ClientConfig() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	config := c.PeerClientConfig(anyReplica)
+	config := c.PeerClientConfig(anyReplica, true)
 	config.ClientSessionCache = sessionCache{c}
 	return config
 }
@@ -106,14 +108,15 @@ func verifyClientName(state tls.ConnectionState) error {
 // anyReplica is not a valid name in a certificate or in a peer's preamble.
 const anyReplica = ""
 
-// verifyReplica checks that chain, leaf first, belongs to the replica expectedName.
-func (g *generation) verifyReplica(chain []*x509.Certificate, expectedName string) error {
+// verifyMember checks that chain, leaf first, belongs to the replica expectedName or, if acceptsGateway, to a gateway.
+func (g *generation) verifyMember(chain []*x509.Certificate, expectedName string, acceptsGateway bool) error {
 	leaf := chain[0]
 	name := leaf.Subject.CommonName
-	if role := GetRole(leaf); role != RoleReplica {
+	switch role := GetRole(leaf); {
+	case role == RoleGateway && acceptsGateway:
+	case role != RoleReplica:
 		return fmt.Errorf("certificate %q has role %s, expected replica", name, role)
-	}
-	if expectedName != anyReplica && name != expectedName {
+	case expectedName != anyReplica && name != expectedName:
 		return fmt.Errorf("certificate names replica %q, expected %q", name, expectedName)
 	}
 	if cached, ok := g.replicaChains.Load(string(leaf.Raw)); ok && g.isTrusted(cached.([][]*x509.Certificate)) {

@@ -29,6 +29,8 @@ type Files struct {
 	Key         string
 	// ReplicaName, unless it is empty, makes Load and each reload refuse a certificate that fails CheckReplica.
 	ReplicaName string
+	// IsGateway says that ReplicaName runs with --role gateway, and so may have a gateway certificate.
+	IsGateway bool
 	// Logger receives the result of each reload. nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -76,6 +78,11 @@ func Load(files Files) (*Credentials, error) {
 // Certificate returns the certificate in use.
 func (c *Credentials) Certificate() *x509.Certificate { return c.getGeneration().certificate.Leaf }
 
+// HasGatewayRole reports whether the certificate is a gateway's. It returns false for nil credentials, and reads no file.
+func (c *Credentials) HasGatewayRole() bool {
+	return c != nil && GetRole(c.current.Load().chain[0]) == RoleGateway
+}
+
 // GetExpiryTime returns when the certificate in use, or a CA on which it depends, expires.
 func (c *Credentials) GetExpiryTime() time.Time { return c.getGeneration().expiryTime }
 
@@ -96,7 +103,10 @@ func (g *generation) computeExpiryTime() time.Time {
 func (c *Credentials) CheckReplica(name string) error { return c.checkReplica(c.getGeneration(), name) }
 
 func (c *Credentials) checkReplica(g *generation, name string) error {
-	if err := g.verifyReplica(g.chain, name); err != nil {
+	if GetRole(g.chain[0]) == RoleGateway && !c.files.IsGateway {
+		return fmt.Errorf("certificate file %q has role gateway, which requires --role gateway", c.files.Certificate)
+	}
+	if err := g.verifyMember(g.chain, name, true); err != nil {
 		return fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
 	}
 	if _, err := g.verifyChain(g.chain, x509.ExtKeyUsageClientAuth); err != nil {
@@ -114,7 +124,7 @@ func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
 // IsTrustedReplica reports whether the replica at the other end of an established connection would
 // still be accepted. It reads no file.
 func (c *Credentials) IsTrustedReplica(state tls.ConnectionState) bool {
-	return c.current.Load().verifyReplica(state.PeerCertificates, anyReplica) == nil
+	return c.current.Load().verifyMember(state.PeerCertificates, anyReplica, true) == nil
 }
 
 func (g *generation) isTrusted(chains [][]*x509.Certificate) bool {
@@ -186,6 +196,10 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 	if c.files.ReplicaName != "" && (current == nil || !bytes.Equal(current.contents[1], contents[1])) {
 		if err := c.checkReplica(next, c.files.ReplicaName); err != nil {
 			return false, err
+		}
+		if role := GetRole(next.chain[0]); current != nil && role != GetRole(current.chain[0]) {
+			return false, fmt.Errorf("certificate file %q changes the role to %s, which requires a restart",
+				c.files.Certificate, role)
 		}
 	}
 	next.expiryTime = next.computeExpiryTime()

@@ -162,3 +162,20 @@ func getPrincipal(state tls.ConnectionState) string {
 	principal, _ := pki.IdentifyClient(state)
 	return principal
 }
+
+func TestGatewayCertificateNeedsTheGatewayRoleAndARestart(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		authority := pkitest.NewAuthority(t)
+		files := authority.Issue("shared", pki.RoleGateway)
+		files.ReplicaName = "g1"
+		_, err := pki.Load(files)
+		require.ErrorContains(t, err, "requires --role gateway")
+
+		files.IsGateway = true
+		credentials := load(t, files)
+		authority.Reissue(files, "g1", pki.RoleReplica)
+		time.Sleep(2 * pki.ReloadInterval)
+		require.Contains(t, credentials.GetReloadProblem(), "requires a restart")
+		require.True(t, credentials.HasGatewayRole())
+	})
+}

@@ -21,6 +21,7 @@ type Role string
 // The roles. A certificate that names none is a client's.
 const (
 	RoleReplica  Role = "replica"  // takes part in consensus, serves clients and has every permission
+	RoleGateway  Role = "gateway"  // subscribes to the log under any name, and serves clients
 	RoleOperator Role = "operator" // has every permission
 	RoleClient   Role = "client"   // has the permissions that ACLs grant to its name
 )
@@ -29,7 +30,7 @@ func (r Role) organizationalUnit() string { return "lockcell-" + string(r) }
 
 // GetRole returns the role that certificate claims. It verifies nothing.
 func GetRole(certificate *x509.Certificate) Role {
-	for _, role := range []Role{RoleReplica, RoleOperator} {
+	for _, role := range []Role{RoleReplica, RoleOperator, RoleGateway} {
 		if slices.Contains(certificate.Subject.OrganizationalUnit, role.organizationalUnit()) {
 			return role
 		}
@@ -44,8 +45,12 @@ func IdentifyClient(state tls.ConnectionState) (principal string, isOperator boo
 		return "", false
 	}
 	leaf := state.VerifiedChains[0][0]
-	return leaf.Subject.CommonName, GetRole(leaf) != RoleClient
+	role := GetRole(leaf)
+	return leaf.Subject.CommonName, role == RoleReplica || role == RoleOperator
 }
+
+// ServesClients reports whether a certificate with the role is that of a member, and can have hosts.
+func (r Role) ServesClients() bool { return r == RoleReplica || r == RoleGateway }
 
 func validateName(name string) error {
 	if name == "" || name == "*" || len(name) > wire.MaxNameBytes ||

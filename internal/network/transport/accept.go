@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/framing"
+	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -87,9 +88,11 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	if err != nil {
 		return err
 	}
+	isRestricted := m.isRestrictedPeer(socket)
 	if preamble.Channel == ChannelStream {
 		_ = raw.SetDeadline(time.Time{}) // The first read reports a closed connection.
-		m.config.Handler.HandleStream(preamble.From, countedStream{socket.Conn(), &m.sentBytes, preamble.From})
+		stream := countedStream{socket.Conn(), &m.sentBytes, preamble.From}
+		m.config.Handler.HandleStream(preamble.From, isRestricted, stream)
 		return raw.Close()
 	}
 	if preamble.Channel == ChannelIdentification {
@@ -105,11 +108,18 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	if dialer.ProcessId == 0 {
 		return m.refuseRelease(preamble.From)
 	}
-	peer := endpoint{preamble.From, dialer.PeerAddress}
+	peer := endpoint{preamble.From, dialer.PeerAddress, isRestricted}
 	if err = m.checkDialer(peer, dialer.ProcessId); err == nil {
 		m.addSocket(raw, socket, peer, dialer.ProcessId)
 	}
 	return err
+}
+
+// isRestrictedPeer takes an authenticated socket.
+func (m *Mesh) isRestrictedPeer(socket *poller.Socket) bool {
+	secured, usesTLS := socket.Conn().(*tls.Conn)
+	return usesTLS && !m.config.Credentials.HasGatewayRole() &&
+		pki.GetRole(secured.ConnectionState().PeerCertificates[0]) == pki.RoleGateway
 }
 
 func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, error) {

@@ -115,7 +115,8 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 		if err := c.reassemblers[lane].AddFragment(body[:sizeBytes], c.handleMessage); err != nil {
 			return err
 		}
-		if body = body[sizeBytes:]; Lane(lane) == LaneLog && sizeBytes > 0 && c.reassemblers[lane] != nil {
+		body = body[sizeBytes:]
+		if Lane(lane) == LaneLog && sizeBytes > 0 && c.reassemblers[lane] != nil && !c.peer.isRestricted {
 			c.link.mesh.config.Handler.HandlePartialLogMessage(c.peer.name)
 		}
 	}
@@ -124,7 +125,7 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 
 func (c *connection) handleMessage(message []byte) error {
 	c.link.mesh.senderByName[c.peer.name] = c.link
-	return c.link.mesh.config.Handler.HandleMessage(c.peer.name, message)
+	return c.link.mesh.config.Handler.HandleMessage(c.peer.name, c.peer.isRestricted, message)
 }
 
 func (c *connection) runTick() {

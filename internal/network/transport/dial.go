@@ -86,7 +86,7 @@ func (d *dial) handleFailure() {
 // DialStream opens an authenticated connection that the peer passes to HandleStream. ctx limits
 // only the dial. The caller closes the connection.
 func (m *Mesh) DialStream(ctx context.Context, peer, address string) (net.Conn, error) {
-	_, socket, err := m.dialPeer(ctx, endpoint{peer, address}, ChannelStream)
+	_, socket, err := m.dialPeer(ctx, endpoint{name: peer, address: address}, ChannelStream)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,8 @@ func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (ne
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	socket := poller.NewSocket(raw, maxPeerFrameBytes)
-	err = m.requestAcceptance(socket, Preamble{Version: peerwire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name})
+	preamble := Preamble{Version: peerwire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name}
+	err = m.requestAcceptance(socket, preamble, peer.isRestricted || m.config.Credentials.HasGatewayRole())
 	if err == nil {
 		err = m.config.CheckSocket(raw) // The other end has an owner only after it was accepted.
 	} else if isClosedByPeer(err) {
@@ -119,13 +120,13 @@ func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (ne
 	return raw, socket, nil
 }
 
-func (m *Mesh) requestAcceptance(socket *poller.Socket, preamble Preamble) error {
+func (m *Mesh) requestAcceptance(socket *poller.Socket, preamble Preamble, acceptsGateway bool) error {
 	preamble.UsesTLS = m.config.Credentials != nil
 	if _, err := socket.Conn().Write(preamble.Encode()); err != nil {
 		return err
 	}
 	if preamble.UsesTLS {
-		socket.StartTLS(tls.Client, m.config.Credentials.PeerClientConfig(preamble.To))
+		socket.StartTLS(tls.Client, m.config.Credentials.PeerClientConfig(preamble.To, acceptsGateway))
 	}
 	var reply [len(preambleMagic)]byte
 	if _, err := io.ReadFull(socket.Conn(), reply[:]); err != nil {

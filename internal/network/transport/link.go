@@ -10,7 +10,12 @@ import (
 
 // endpoint identifies a replica. The address distinguishes a member from a replaced one of the same name
 // that is still running, whose connection must not attract the member's messages.
-type endpoint struct{ name, address string }
+type endpoint struct {
+	name, address string
+	// isRestricted says that the peer has a gateway certificate, and this member has not. Its name is then unproven, so
+	// it never shares a link with a peer of SetPeers.
+	isRestricted bool
+}
 
 // link holds the messages for one endpoint, and chooses their connection.
 //
@@ -84,7 +89,7 @@ func (l *link) setCurrent(c *connection) {
 			}
 		}
 	}
-	if c != nil {
+	if c != nil && !l.isRestricted {
 		l.refreshAddress()
 		l.mesh.config.Handler.HandleReconnect(l.name)
 	}

@@ -38,7 +38,10 @@ const (
 type Handler interface {
 	// HandleMessage receives the messages of each lane in order, and owns message. Those of a replaced
 	// connection can arrive late. An error closes the connection.
-	HandleMessage(peer string, message []byte) error
+	//
+	// isRestricted says that the sender has a gateway certificate, and this member a replica certificate. peer is then
+	// only the name that the sender claims. Only HandleMessage and HandleStream are called for such a sender.
+	HandleMessage(peer string, isRestricted bool, message []byte) error
 	// HandlePartialLogMessage says that more of a message of LaneLog has arrived.
 	HandlePartialLogMessage(peer string)
 	// HandlePeerDown is a hint that the peer's process has ended: its kernel closed or refused a
@@ -47,7 +50,7 @@ type Handler interface {
 	// HandleReconnect says that the peer has another connection. Earlier messages in either direction may be lost.
 	HandleReconnect(peer string)
 	// HandleStream serves a connection from DialStream, on its own goroutine. The mesh closes stream afterwards.
-	HandleStream(peer string, stream net.Conn)
+	HandleStream(peer string, isRestricted bool, stream net.Conn)
 }
 
 // CrashNotifier ends connections sooner after a crash of this process than the kernel does.
@@ -146,7 +149,7 @@ func (m *Mesh) reloadCredentials() {
 func (m *Mesh) SetPeers(addressByName map[string]string) {
 	m.linkByName = map[string]*link{}
 	for name, address := range addressByName {
-		m.linkByName[name] = m.getLink(endpoint{name, address})
+		m.linkByName[name] = m.getLink(endpoint{name: name, address: address})
 	}
 }
 

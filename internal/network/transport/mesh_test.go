@@ -160,7 +160,7 @@ func (r *testReplica) waitForEvent(prefix string) (elapsed time.Duration) {
 	return time.Since(start)
 }
 
-func (r *testReplica) HandleMessage(peer string, message []byte) error {
+func (r *testReplica) HandleMessage(peer string, _ bool, message []byte) error {
 	if string(message) == "invalid" {
 		return errors.New("invalid message")
 	}
@@ -168,10 +168,12 @@ func (r *testReplica) HandleMessage(peer string, message []byte) error {
 	return nil
 }
 
-func (r *testReplica) HandleStream(peer string, stream net.Conn) { fmt.Fprint(stream, "hello ", peer) }
-func (*testReplica) HandlePartialLogMessage(string)              {}
-func (r *testReplica) HandlePeerDown(peer string)                { fmt.Fprint(r, "down ", peer) }
-func (r *testReplica) HandleReconnect(peer string)               { fmt.Fprint(r, "reconnect ", peer) }
+func (r *testReplica) HandleStream(peer string, _ bool, stream net.Conn) {
+	fmt.Fprint(stream, "hello ", peer)
+}
+func (*testReplica) HandlePartialLogMessage(string) {}
+func (r *testReplica) HandlePeerDown(peer string)   { fmt.Fprint(r, "down ", peer) }
+func (r *testReplica) HandleReconnect(peer string)  { fmt.Fprint(r, "reconnect ", peer) }
 
 // requireOneConnection also requires that it carries messages in both directions, and that there was no crash hint.
 func requireOneConnection(t *testing.T, a, b *testReplica) {
@@ -501,7 +503,7 @@ func TestDuplicateProcessTakesNoLinkFromTheMember(t *testing.T) {
 func TestIdentificationStaysOpenForTheSocketCheck(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		a, _ := startPair(t, &virtualtime.Network{})
-		raw, _, err := a.mesh.dialPeer(t.Context(), endpoint{"b", addressB}, ChannelIdentification)
+		raw, _, err := a.mesh.dialPeer(t.Context(), endpoint{name: "b", address: addressB}, ChannelIdentification)
 		require.NoError(t, err)
 		defer raw.Close()
 		require.NoError(t, raw.SetDeadline(time.Now().Add(identificationTimeout)))

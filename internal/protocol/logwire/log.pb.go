@@ -373,6 +373,8 @@ type Registration struct {
 	IsReady bool `protobuf:"varint,6,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// The subscriber is a gateway-only member, so the registration counts only while the membership has its name.
 	IsMember bool `protobuf:"varint,10,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	// The subscriber has a gateway certificate.
+	IsRestricted bool `protobuf:"varint,11,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	// The remaining fields are not part of a TreeDirectory.
 	Parent string `protobuf:"bytes,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	// How long the subscriber took to apply what its parent had confirmed.
@@ -457,6 +459,13 @@ func (x *Registration) GetIsReady() bool {
 func (x *Registration) GetIsMember() bool {
 	if x != nil {
 		return x.IsMember
+	}
+	return false
+}
+
+func (x *Registration) GetIsRestricted() bool {
+	if x != nil {
+		return x.IsRestricted
 	}
 	return false
 }
@@ -631,7 +640,7 @@ const file_log_proto_rawDesc = "" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
-	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xc0\x02\n" +
+	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xe5\x02\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -640,7 +649,8 @@ const file_log_proto_rawDesc = "" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x19\n" +
 	"\bis_ready\x18\x06 \x01(\bR\aisReady\x12\x1b\n" +
 	"\tis_member\x18\n" +
-	" \x01(\bR\bisMember\x12\x16\n" +
+	" \x01(\bR\bisMember\x12#\n" +
+	"\ris_restricted\x18\v \x01(\bR\fisRestricted\x12\x16\n" +
 	"\x06parent\x18\a \x01(\tR\x06parent\x12\x15\n" +
 	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\x124\n" +
 	"\x16supported_state_format\x18\t \x01(\rR\x14supportedStateFormat\"|\n" +

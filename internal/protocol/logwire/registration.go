@@ -4,5 +4,5 @@ package logwire
 func (r *Registration) HasListingOf(other *Registration) bool {
 	return other != nil && r.Name == other.Name && r.Zone == other.Zone && r.IsReady == other.IsReady &&
 		r.PeerAddress == other.PeerAddress && r.ClientAddress == other.ClientAddress &&
-		r.HttpAddress == other.HttpAddress && r.IsMember == other.IsMember
+		r.HttpAddress == other.HttpAddress && r.IsMember == other.IsMember && r.IsRestricted == other.IsRestricted
 }

@@ -1007,6 +1007,8 @@ type MemberAddresses struct {
 	HttpAddress   string `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	GatewayOnly   bool   `protobuf:"varint,4,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The member has a gateway certificate, so it refuses the changes of an operator. No operator is told of it.
+	IsRestricted  bool `protobuf:"varint,10,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1076,13 @@ func (x *MemberAddresses) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *MemberAddresses) GetIsRestricted() bool {
+	if x != nil {
+		return x.IsRestricted
+	}
+	return false
 }
 
 // Credit limits the unanswered requests of a connection. It is sent in ServerHello, and on any Response
@@ -9462,13 +9471,15 @@ const file_client_proto_rawDesc = "" +
 	"\x0fMemberDirectory\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.lockcell.v1.MemberAddressesR\amembers\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xa6\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xcb\x01\n" +
 	"\x0fMemberAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
 	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12!\n" +
 	"\fgateway_only\x18\x04 \x01(\bR\vgatewayOnly\x12\x12\n" +
-	"\x04zone\x18\x05 \x01(\tR\x04zone\"\x89\x01\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12#\n" +
+	"\ris_restricted\x18\n" +
+	" \x01(\bR\fisRestricted\"\x89\x01\n" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +

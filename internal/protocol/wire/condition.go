@@ -31,6 +31,10 @@ const (
 	StorageFailedText = "storage failed"
 )
 
+// RestrictedGatewayText is the message of the error that an operator's change gets from a restricted gateway.
+const RestrictedGatewayText = "an operator cannot make changes through a member with a gateway certificate; " +
+	"connect to a voter"
+
 // SilentPeerText follows the name and address of an unreachable peer in ReplicaStatus.Problem.
 const SilentPeerText = "does not answer"
 

@@ -93,7 +93,7 @@ func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 		rejectHello(socket, s.newConnectionLimitError())
 	default:
 		c.hello = s.getSnapshot().hello
-		return framing.Write(socket, c.hello) == nil
+		return framing.Write(socket, c.hello.SelectUsable(c.client.Caller.GetOperator())) == nil
 	}
 	return false
 }

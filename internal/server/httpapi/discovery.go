@@ -14,7 +14,7 @@ const headerCellID = "Lockcell-Cell-Id"
 
 // getDiscovery answers from memory, because clients call it on each new connection.
 func getDiscovery(c *call) *wire.Error {
-	c.writeJSON(http.StatusOK, apijson.NewDiscovery(c.handler.GetHello()))
+	c.writeJSON(http.StatusOK, apijson.NewDiscovery(c.handler.GetHello().SelectUsable(c.caller.GetOperator())))
 	return nil
 }
 

@@ -140,12 +140,13 @@ func (c *Cell) listPeers(peerCount int) (peers []string) {
 	return peers
 }
 
-func (c *Cell) startMember(name string, addresses Addresses, peers []string) (*Replica, error) {
+func (c *Cell) startMember(name string, addresses Addresses, peers []string, overrides ...string) (*Replica, error) {
 	dataDirectory := filepath.Join(c.config.Directory, name)
 	arguments := BuildServeArguments(name, dataDirectory, addresses, peers)
 	if c.config.GetArguments != nil {
 		arguments = append(arguments, c.config.GetArguments(name)...)
 	}
+	arguments = append(arguments, overrides...)
 	replica := &Replica{
 		Name: name, Addresses: addresses, DataDirectory: dataDirectory,
 		ProcessConfig: ProcessConfig{

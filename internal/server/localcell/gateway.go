@@ -13,21 +13,11 @@ func FormatGatewayName(index int) string { return fmt.Sprintf("g%d", index+1) }
 // AddGateway starts the next gateway-only member, adds it to the cell unless it is a member already, and waits
 // until it is ready. Zero addresses select free loopback ports. It must not run concurrently with other methods of c.
 func (c *Cell) AddGateway(ctx context.Context, addresses Addresses) (gateway *Replica, err error) {
-	if addresses == (Addresses{}) {
-		addresses, err = c.ports.ReserveAddresses()
-		if err != nil {
-			return nil, err
-		}
-	}
-	name := FormatGatewayName(len(c.Gateways))
-	gateway, err = c.startMember(name, addresses, append(c.listPeers(len(c.Replicas)), name+"="+addresses.PeerAddress))
+	gateway, err = c.StartGateway(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
-	c.Gateways = append(c.Gateways, gateway)
-	if err := gateway.WaitUntilListening(ctx); err != nil {
-		return nil, err
-	}
+	name, addresses := gateway.Name, gateway.Addresses
 	addition := &wire.Administer{Action: wire.Administer_ADD_MEMBER, Name: name, PeerAddress: addresses.PeerAddress, GatewayOnly: true}
 	err = WaitUntil(ctx, "add the gateway-only member "+name, func() error {
 		response, err := c.Replicas[0].Call(ctx, &wire.Request{Operation: &wire.Request_Administer{Administer: addition}})
@@ -40,4 +30,25 @@ func (c *Cell) AddGateway(ctx context.Context, addresses Addresses) (gateway *Re
 		return nil, err
 	}
 	return gateway, c.WaitUntilHealthy(ctx)
+}
+
+// StartGateway is AddGateway without the addition, and waits only until the process listens. arguments override the
+// other flags of the process.
+func (c *Cell) StartGateway(
+	ctx context.Context, addresses Addresses, arguments ...string,
+) (gateway *Replica, err error) {
+	if addresses == (Addresses{}) {
+		addresses, err = c.ports.ReserveAddresses()
+		if err != nil {
+			return nil, err
+		}
+	}
+	name := FormatGatewayName(len(c.Gateways))
+	peers := append(c.listPeers(len(c.Replicas)), name+"="+addresses.PeerAddress)
+	gateway, err = c.startMember(name, addresses, peers, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	c.Gateways = append(c.Gateways, gateway)
+	return gateway, gateway.WaitUntilListening(ctx)
 }

@@ -44,7 +44,7 @@ func (a *Authority) Issue(name string, role pki.Role) pki.Files {
 // Reissue replaces the certificate and key in files.
 func (a *Authority) Reissue(files pki.Files, name string, role pki.Role) {
 	request := pki.CertificateRequest{Name: name, Role: role}
-	if role == pki.RoleReplica {
+	if role.ServesClients() {
 		request.Hosts = []string{"localhost", "127.0.0.1"}
 	}
 	pair, err := pki.IssueCertificate(a.KeyPair, request)
