@@ -141,8 +141,11 @@ func TestGatewaysThatDivergeEquallyDoNotConfirmEachOther(t *testing.T) {
 			nil,
 			relay,
 		)
-		leaf.divergeAtNextEntry()
-		relay.divergeAtNextEntry()
+		for _, h := range s.gateways { // An intact child would notice a wrong checksum before any client got an answer.
+			if h == relay || h.findParent() == relay {
+				h.divergeAtNextEntry()
+			}
+		}
 		write := s.sendOnce(leaf, s.newPutRequest(filePaths[0]))
 		s.runFor(20 * time.Millisecond)
 		s.requireTrue(leaf.disk.divergedIndex != 0 && leaf.disk.divergedIndex == relay.disk.divergedIndex,
