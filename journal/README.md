@@ -71,7 +71,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [mechanism-ablation](mechanism-ablation.md): Which mechanisms of the request path are needed.
 - [socket-mechanisms](socket-mechanisms.md): Which mechanisms of the sockets were removed.
 - [names-and-socket-options](names-and-socket-options.md): Reconnecting needs no resolver, and what TCP's options really do.
-- [gateway-only-members](gateway-only-members.md): Members without a vote hold more connections.
+- [gateway-only-members](gateway-only-members.md): Members without a vote hold more connections. **Partly superseded** by [gateway-only-conversion](gateway-only-conversion.md).
 - [multiplexing-proxy](multiplexing-proxy.md): A proxy without state, compared with gateway-only members.
 
 ## Overload and flow control

@@ -4,7 +4,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -93,6 +95,14 @@ func (p *Proposer) addOutdatedMemberCondition(status *wire.ReplicaStatus) {
 		status.AddCondition(wire.ConditionSeverity_WARNING, "member_outdated",
 			"these members cannot read state format %d; start them with this release: %s",
 			p.position.Format, strings.Join(names, ", "))
+	}
+}
+
+// RecordSubscriberFormat takes a status from a member that is a subscriber. Such a process of the previous release
+// gets no heartbeat to answer, and only member_outdated explains why it never joins.
+func (p *Proposer) RecordSubscriberFormat(name string, status *peerwire.PeerStatus) {
+	if p.term != nil && consensus.FindMember(p.node.Membership(), name).GetIsSubscriber() {
+		p.term.upgrade.supportedByName[name] = formatReport{status.SupportedStateFormat, p.now}
 	}
 }
 

@@ -126,6 +126,7 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 	case message.Status != nil:
 		c.maybeEndDispute(peer, message.Status)
 		c.proposer.RecordReportedOutage(message.Status)
+		c.proposer.RecordSubscriberFormat(peer, message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.proposer.RecordHeartbeat(message.Heartbeat)
 		c.verifyChecksum(message.Heartbeat.Verified)

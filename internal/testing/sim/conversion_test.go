@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/consensus"
@@ -82,7 +83,6 @@ func TestConvertedLearnerDropsItsUncommittedEntries(t *testing.T) {
 		s.waitUntil("the successor converts the stopped learner", func() bool {
 			return consensus.FindMember(s.log.getMembership(), learner.name).IsSubscriber
 		})
-		s.dropMessages(func(message *peerwire.PeerMessage) bool { return hasRaftType(message, raftpb.MsgApp) }, nil, learner)
 		startHosts(deposed, learner)
 	})
 }
@@ -143,5 +143,29 @@ func TestReplacedSubscriberStopsServing(t *testing.T) {
 		s.requireExclusion(member, "replaced by the process at elsewhere:7601")
 		replaceMember(member.peers[member.name])
 		s.waitForConversions()
+	})
+}
+
+func TestStatusNamesAGatewayOnlyMemberOfThePreviousRelease(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		member := s.addGatewayOnlyMembers(1)[0]
+		isNamed := func() bool {
+			return strings.Contains(fmt.Sprint(s.findPrimary().getEngine().getStatus().Conditions), "member_outdated")
+		}
+		endFormat5 := s.dropMessages(reportFormat5, member)
+		endIgnoringFlag := s.dropMessages(func(message *peerwire.PeerMessage) bool {
+			if message.Status.GetMembership() != nil {
+				message.Status.Membership = proto.CloneOf(message.Status.Membership)
+				consensus.FindMember(message.Status.Membership, member.name).IsSubscriber = false
+			}
+			return false
+		}, nil, member)
+		member.restartOnEmptyDisk()
+		s.waitUntil("the status names the member", isNamed)
+		endFormat5()
+		endIgnoringFlag()
+		member.restartOnEmptyDisk()
+		s.waitForConversions()
+		s.requireTrue(!isNamed(), "the condition ends")
 	})
 }
