@@ -144,7 +144,7 @@ linters:
       - {<<: *exempt-package, path: '^internal/(cli|clientcore|server)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/cli/(filetree|mirrordirectory|supervisor)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|node|planner|raftadapter)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/core/(replica|router|state)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/core/(replica|router)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/(agent|checker|command|history|lockcellsystem)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/(network|report|runner|script)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/drill/workload(/drivertest|/lockcelldriver)?/[^/]+$'}
@@ -152,7 +152,7 @@ linters:
       - {<<: *exempt-package, path: '^internal/protocol/(apijson|health|wire)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/server/(frontend|httpapi|latency|localcell)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/storage/(backup|continuity|datadir|filestore|kv)/[^/]+$'}
-      - {<<: *exempt-package, path: '^internal/testing/(servertest|sim)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/testing/sim/[^/]+$'}
       - {<<: *exempt-package, path: '^test/(audit|compatibility)/[^/]+$'}
 
 issues:

@@ -56,7 +56,8 @@ type Cell struct {
 // New returns a cell whose replicas have not started. They are stopped when the test ends.
 func New(t testing.TB, options Options) *Cell {
 	t.Helper()
-	cell, ports, peers := &Cell{t: t, environment: server.SystemEnvironment{}}, &localcell.PortReservations{}, map[string]string{}
+	cell, ports, peers := &Cell{t: t, environment: server.SystemEnvironment{}}, &localcell.PortReservations{},
+		map[string]string{}
 	cell.ports = ports
 	t.Cleanup(func() { assert.NoError(t, ports.Close()) })
 	if options.OnVirtualTime {
@@ -105,14 +106,16 @@ func (c *Cell) StartReplicas() {
 	}
 }
 
-// AddGateway returns a gateway that has not started, with the settings of the first replica and only the voters as peers.
+// AddGateway returns a gateway that has not started, with the settings of the first replica and only the voters as
+// peers.
 func (c *Cell) AddGateway() *Replica {
 	c.t.Helper()
 	addresses, err := c.ports.ReserveAddresses()
 	require.NoError(c.t, err)
 	first := c.Replicas[0]
 	gateway := newReplica(c.t, localcell.FormatGatewayName(len(c.Gateways)), addresses, first.Peers)
-	gateway.Role, gateway.Environment, gateway.Dial, gateway.Insecure = server.RoleGateway, c.environment, first.Dial, first.Insecure
+	gateway.Role, gateway.Environment, gateway.Dial, gateway.Insecure = server.RoleGateway, c.environment, first.Dial,
+		first.Insecure
 	gateway.Timing, gateway.Storage.LogSegmentBytes = first.Timing, first.Storage.LogSegmentBytes
 	c.Gateways = append(c.Gateways, gateway)
 	return gateway

@@ -19,7 +19,9 @@ import (
 func RequireEqualStates(t testing.TB, cell *celltest.Cell, replicaCount int) {
 	t.Helper()
 	cell.WaitUntilHealthy()
-	running := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return !member.IsRunning() })
+	running := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool {
+		return !member.IsRunning()
+	})
 	require.Len(t, running, replicaCount, "running replicas")
 	celltest.WaitForCurrentIndex(t, running)
 	for _, member := range running {

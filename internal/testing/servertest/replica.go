@@ -39,7 +39,10 @@ type Replica struct {
 
 func newReplica(t testing.TB, name string, addresses localcell.Addresses, peers map[string]string) *Replica {
 	t.Helper()
-	replica := &Replica{Connection: localcell.NewConnection(addresses.ClientAddress, nil), Disk: disktest.NewFS(), t: t, result: make(chan error, 1)}
+	replica := &Replica{
+		Connection: localcell.NewConnection(addresses.ClientAddress, nil), Disk: disktest.NewFS(), t: t,
+		result: make(chan error, 1),
+	}
 	runtimeDirectory, err := os.MkdirTemp(continuity.DefaultDirectory, "lockcell-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(runtimeDirectory)) })
