@@ -64,7 +64,8 @@ These changes are for reliability:
 ## Two cores
 
 With 8 cores or fewer, one test package of real time runs for every two cores, and one step at a time. On two cores of the shared machine, the first stage
-took 29 minutes from an empty build cache. The other two took 42 minutes, with a `race` step that a trimmed build cache ended early.
+took 29 minutes from an empty build cache. The other two took 49 minutes, as the sum of their steps in two runs. That leaves 12 minutes of a limit of 90.
+Two packages at once shortened `test` from 835 to 586 s in one passing run. That is not the default, because one run says little about rare failures.
 
 ## Failures during this work
 
@@ -72,3 +73,4 @@ took 29 minutes from an empty build cache. The other two took 42 minutes, with a
 |---|---|
 | `TestClientImportsNoServerPackage` | A real fault: `pki` imported the log's messages after the split of `wire` |
 | `TestMirrorLinkShowsOneRevisionDuringFailovers`, once at a load average of 127 | Its pattern for the versions also matched the link `temporary`, which the mirror renames after it has replaced `current`. The pattern now requires a revision. That link points to a version, so the test checks the same directories |
+| `TestSnapshotOfThePreviousReleaseInstalls`, in 18 of 60 runs while two processes ran it, and in none of 40 alone | All copies of a fixture have one Raft ID, and a starting replica removes the other continuity records of its Raft ID. The other process's replica then had an unverified disk, and raised its revision. Each test process now has its own runtime directory |

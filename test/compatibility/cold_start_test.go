@@ -25,7 +25,7 @@ func markVerified(t *testing.T, dataDirectory string) {
 	require.NoError(t, err)
 	identity := &peerwire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
-	record := continuity.NewFile(continuity.DefaultDirectory, dataDirectory, slog.Default())
+	record := continuity.NewFile(runtimeDirectory, dataDirectory, slog.Default())
 	_, _, err = record.Load(identity.RaftId)
 	require.NoError(t, err)
 	record.Save(continuity.Record{IsComplete: true})

@@ -47,7 +47,9 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, releaseDirectory st
 // startOnData starts a cell of one replica on the data directory that create leaves.
 func startOnData(t *testing.T, create func(dataDirectory string)) *celltest.Cell {
 	t.Helper()
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, SkipInitialization: true})
+	cell := celltest.Start(t, celltest.Options{
+		ReplicaCount: 1, SkipInitialization: true, Arguments: []string{"--runtime-dir=" + runtimeDirectory},
+	})
 	replica := cell.Replicas[0]
 	require.NoError(t, errors.Join(replica.Kill(), os.RemoveAll(replica.DataDirectory)))
 	create(replica.DataDirectory)
