@@ -97,8 +97,13 @@ func (h *host) kill() {
 	if h.process == nil {
 		return
 	}
-	s := h.simulation
 	h.syncAtRandom()
+	h.killWithoutSync()
+}
+
+// killWithoutSync is kill for a running process that completes no sync or flush first.
+func (h *host) killWithoutSync() {
+	s := h.simulation
 	for _, c := range h.process.connections {
 		c.reset()
 	}

@@ -64,7 +64,7 @@ func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
 	require.False(t, runDivergenceOfTheOnlyCopy(t, 1<<20, func(*host) {}))
 	require.False(t, runDivergenceOfTheOnlyCopy(t, 1<<20, func(diverged *host) {
 		diverged.simulation.runFor(11 * time.Second)
-		diverged.kill()
+		diverged.killWithoutSync() // The next test covers a flush.
 		diverged.start()
 	}))
 }
