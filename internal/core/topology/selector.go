@@ -13,6 +13,8 @@ const (
 	// recoveryTime is how long a candidate must have worked before it replaces a parent that still works. A change of
 	// parent resends the pending commands, so under overload a subscriber makes at most one in this time.
 	recoveryTime = time.Second
+	// maxHoldTime bounds the backoff of repeated changes of the parent.
+	maxHoldTime = 2 * time.Second
 	// healthyContactCount is that of the parent and the second parent.
 	healthyContactCount = 2
 )
@@ -65,6 +67,8 @@ type Selector struct {
 	primary string
 	// routedAt is when the parent last had a primary.
 	routedAt time.Duration
+	// The parent is kept until heldUntil, which is holdTime after the latest change, unless it is unusable.
+	heldUntil, holdTime time.Duration
 }
 
 // SetCandidates takes a result of ListParents.
@@ -134,6 +138,7 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 			best = c
 		}
 	}
+	best = s.applyBackoff(best, now)
 	s.parent = best
 	if best == nil {
 		s.updateContacts(now)
@@ -144,6 +149,23 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	}
 	s.updateContacts(now)
 	return Parent{best.Name, best.status, best.grade == gradeSilentParent}
+}
+
+// applyBackoff returns best, or the parent if that is held. On full links every candidate is late or silent in turn,
+// and each change resends commands and entries. Changes in quick succession therefore double the time to the next one.
+func (s *Selector) applyBackoff(best *candidate, now time.Duration) *candidate {
+	switch {
+	case best == s.parent, s.parent == nil, s.parent.grade == gradeUnusable:
+		return best
+	case now < s.heldUntil:
+		return s.parent
+	case now < s.heldUntil+recoveryTime:
+		s.holdTime = min(2*s.holdTime+s.SilenceTimeout, maxHoldTime)
+	default:
+		s.holdTime = 0
+	}
+	s.heldUntil = now + s.holdTime
+	return best
 }
 
 // findBestProgress disregards the index of the primary, which is always ahead, and of a candidate without a primary,

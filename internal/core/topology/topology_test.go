@@ -52,6 +52,7 @@ type selectorFixture struct {
 	now             time.Duration
 	index, sequence uint64
 	cutOffNames     []string
+	silentName      string
 	delayByName     map[string]uint64
 	changeCount     int
 	parent          Parent
@@ -84,7 +85,9 @@ func (f *selectorFixture) run(duration time.Duration) {
 			if slices.Contains(f.cutOffNames, name) {
 				status.Primary = ""
 			}
-			f.RecordStatus(name, status, f.now)
+			if name != f.silentName {
+				f.RecordStatus(name, status, f.now)
+			}
 		})
 		previous := f.parent.Name
 		f.parent = f.Select(f.now, f.index)
@@ -145,4 +148,21 @@ func TestSlowBackupsMoveNoChildToThePrimaryAndCauseFewChanges(t *testing.T) {
 		require.NotEqual(t, "p", f.parent.Name)
 	}
 	require.LessOrEqual(t, f.changeCount, 10)
+}
+
+// The link of whichever member has the child is full.
+func TestChangesOfParentBackOffWhileEachParentFallsSilent(t *testing.T) {
+	const duration = 20 * time.Second
+	f := newSelectorFixture()
+	for range duration / heartbeatInterval {
+		f.silentName = f.parent.Name
+		f.run(heartbeatInterval)
+	}
+	require.Less(t, f.changeCount, 2*int(duration/maxHoldTime))
+
+	f.silentName = ""
+	f.run(3 * maxHoldTime)
+	f.silentName = f.parent.Name
+	f.run(f.SilenceTimeout + 2*heartbeatInterval)
+	require.NotEqual(t, f.silentName, f.parent.Name, "the backoff has ended")
 }
