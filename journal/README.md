@@ -78,6 +78,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 - [overload](overload.md): The first defenses against overload and reconnect storms. **Partly superseded** by [gateway-credit](gateway-credit.md).
 - [gateway-credit](gateway-credit.md): A deterministic gateway grants credit to each connection.
+- [log-budget](log-budget.md): The primary admits writes to the log within one budget, which renewals and releases pass.
 - [response-admission](response-admission.md): Large responses and health probes under overload. **Partly superseded** by [gateway-credit](gateway-credit.md).
 - [client-pacing](client-pacing.md): Clients infer a congested link from latency. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
 - [pacing-bulk-transfers](pacing-bulk-transfers.md): What that pacing cost one bulk client. **Superseded** by [self-clocked-clients](self-clocked-clients.md).

@@ -60,6 +60,8 @@ const (
 	SplitReplyBatch           Name = "split-reply-batch"
 	QueueWritesBehindReads    Name = "queue-writes-behind-reads"
 	IgnoreCredit              Name = "ignore-credit"
+	OmitLogBudget             Name = "omit-log-budget"
+	AdmitResentCommands       Name = "admit-resent-commands"
 	OmitClientWindow          Name = "omit-client-window"
 	QueueRenewalsWithReleases Name = "queue-renewals-with-releases"
 	OmitPrincipalShares       Name = "omit-principal-shares"
@@ -86,5 +88,6 @@ func ListNames() []Name {
 		QueueRenewalsWithReleases, PaceAfterLateReply,
 		AdmitAllConnections, IgnoreConnectionBacklog,
 		OmitPrincipalShares,
+		OmitLogBudget, AdmitResentCommands,
 	}
 }

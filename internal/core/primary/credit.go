@@ -32,13 +32,13 @@ func (g *creditGranter) recordProgress(now time.Duration, commitIndex, majorityI
 	g.sampleIndex, g.sampledAt = commitIndex, now
 }
 
-// GetCreditBytes returns router.View.CreditBytes.
+// GetCreditBytes returns router.View.CreditBytes: a share of the budget, or less while a majority applies slowly.
 func (p *Proposer) GetCreditBytes() int {
 	if p.term == nil {
 		return p.primaryCreditBytes
 	}
 	halvingCount := int(max(p.term.credit.lag-p.node.ReportDelay(), 0) / creditHalvingLag)
-	return router.MaxCreditBytes >> halvingCount
+	return min(p.term.admission.getShareBytes(), router.MaxCreditBytes>>halvingCount)
 }
 
 // updateCredit disregards a voter that is catching up after a start, whose backlog the gateways have not caused.

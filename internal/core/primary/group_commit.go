@@ -1,12 +1,11 @@
 package primary
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -16,21 +15,15 @@ const (
 	maxDeferredBytes = 32 << 10
 	// maxWaitingBytes bounds the batches that wait for the commit of the previous entry.
 	maxWaitingBytes = 128 << 10
-	// Credit bounds the queue while entries commit. maxQueuedBytes is for a sole voter with a stalled disk, which
-	// cannot resign.
-	maxQueuedBytes = 64 << 20
 	// entryBatchesField is the field number of logwire.Entry.Batches.
 	entryBatchesField = 4
 )
 
 // EnqueueBatch lets deferrable batches cause at most one entry in each idleStampInterval.
-func (p *Proposer) EnqueueBatch(batch []byte, isDeferrable bool) {
+func (p *Proposer) EnqueueBatch(message *peerwire.PeerMessage) {
 	term := p.term
-	if term.queuedBytes < maxQueuedBytes {
-		term.batches = append(term.batches, batch)
-		term.queuedBytes += len(batch)
-	}
-	if !isDeferrable || term.queuedBytes > maxDeferredBytes {
+	term.admission.enqueue(message.CommandBatch, message.CommandRange)
+	if !message.CommandsDeferrable || term.admission.sumQueuedBytes() > maxDeferredBytes {
 		term.batchesDueAt = 0
 		p.node.RecordActivity()
 	}
@@ -44,15 +37,17 @@ func (p *Proposer) SetLoaded(isLoaded bool) { p.isLoaded = isLoaded }
 // one. A long round trip has one entry for each heartbeat interval, and bulk data never waits.
 func (p *Proposer) awaitsCommit() bool {
 	term := p.term
-	return p.isLoaded && term.queuedBytes < maxWaitingBytes &&
+	return p.isLoaded && term.admission.sumQueuedBytes() < maxWaitingBytes &&
 		p.now < term.proposedAt+p.options.Timing.HeartbeatInterval &&
 		p.node.CountUncommitted() > 0
 }
 
-// Propose is the group commit: all queued batches go into one entry. If isWithheld, it only records the progress.
+// Propose is the group commit: the batches within the budget share an entry. If isWithheld, it only records the
+// progress.
 func (p *Proposer) Propose(isWithheld bool) {
 	term := p.term
 	p.updateCredit()
+	term.admission.recordProgress(p.now, p.getFastestAppliedIndex())
 	term.pacer.recordProgress(
 		p.now,
 		p.node.CommitIndex(),
@@ -67,15 +62,17 @@ func (p *Proposer) Propose(isWithheld bool) {
 		p.node.RecordActivity() // The heartbeat replies pace the slices.
 	}
 	areBatchesDue := p.now >= term.batchesDueAt && !p.awaitsCommit()
-	for len(term.batches) > 0 && areBatchesDue ||
-		(p.isStampDue() || p.isUpgradeDue()) && p.node.CountUncommitted() == 0 {
-		if !p.proposeEntry() {
+	for {
+		selected := term.admission.selectBatches(p.now)
+		isDue := areBatchesDue && selected.sumBytes() > 0 ||
+			(p.isStampDue() || p.isUpgradeDue()) && p.node.CountUncommitted() == 0
+		if !isDue || !p.proposeEntry(selected) {
 			return
 		}
 	}
 }
 
-func (p *Proposer) proposeEntry() bool {
+func (p *Proposer) proposeEntry(selected selection) bool {
 	term := p.term
 	p.detectOutage()
 	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
@@ -86,23 +83,19 @@ func (p *Proposer) proposeEntry() bool {
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
 		DropsHistories: p.takeHistoryDrop(),
 	})
-	batchCount, batchBytes := 0, 0
-	for ; batchCount < len(term.batches) && batchBytes < maxEntryBytes; batchCount++ {
-		batch := term.batches[batchCount]
-		term.buffer = protowire.AppendBytes(
-			protowire.AppendTag(term.buffer, entryBatchesField, protowire.BytesType),
-			batch,
-		)
-		batchBytes += len(batch)
+	for class, taken := range selected {
+		for _, batch := range term.admission.queues[class].batches[:taken.count] {
+			term.buffer = protowire.AppendTag(term.buffer, entryBatchesField, protowire.BytesType)
+			term.buffer = protowire.AppendBytes(term.buffer, batch.encoded)
+		}
 	}
 	if !p.node.Propose(term.buffer) {
 		return false
 	}
 	term.upgrade.proposedFormat = max(term.upgrade.proposedFormat, upgradeFormat)
 	term.proposedAt = p.now
-	term.batches = slices.Delete(term.batches, 0, batchCount)
-	term.queuedBytes -= batchBytes
-	if batchCount > 0 && len(term.batches) == 0 {
+	term.admission.recordProposal(p.now, p.node.GetProposedIndex(), selected)
+	if selected.sumBytes() > 0 && term.admission.sumQueuedBytes() == 0 {
 		term.batchesDueAt = p.now + idleStampInterval
 	}
 	if p.isSliceAllowed() {

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
 func TestLeaseClockStartsAtTheElectionAndAllowsForDrift(t *testing.T) {
-	l := &newTermState(2, time.Hour).clock
+	l := &newTermState(2, time.Hour, budget.Estimate{}).clock
 	require.Equal(t, 99*time.Millisecond, l.getAdvance(time.Hour+100*time.Millisecond, 0))
 }
 
@@ -48,7 +49,7 @@ func TestStampIsDueOnlyIfTheStateWaitsForIt(t *testing.T) {
 		{state.Position{Index: 2, HasDueWork: true}, sliceInterval - 1, false},
 		{state.Position{Index: 2, HasDueWork: true}, sliceInterval, true},
 	} {
-		p := &Proposer{term: newTermState(2, 0), position: &test.position, now: test.elapsed}
+		p := &Proposer{term: newTermState(2, 0, budget.Estimate{}), position: &test.position, now: test.elapsed}
 		p.term.clock.recordStamp(0, 0, 1)
 		require.Equal(t, test.expected, p.isStampDue(), "%+v", test)
 	}
@@ -58,7 +59,8 @@ func TestOnlyALongOrUnknownOutageExtendsTheLeases(t *testing.T) {
 	const now = time.Hour
 	expectedByServedAt := map[time.Duration]bool{0: true, now - longOutage - 1: true, now - longOutage: false}
 	for servedAt, expected := range expectedByServedAt {
-		p := &Proposer{term: newTermState(2, now), now: now, outageDetector: outageDetector{servedAt: servedAt}}
+		term := newTermState(2, now, budget.Estimate{})
+		p := &Proposer{term: term, now: now, outageDetector: outageDetector{servedAt: servedAt}}
 		p.detectOutage()
 		require.Equal(t, expected, p.term.clock.extendLeases, "servedAt %v", servedAt)
 	}

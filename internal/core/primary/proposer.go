@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -29,9 +30,10 @@ type Proposer struct {
 	outageDetector
 	// backloggedChildCount is for the next heartbeat reply.
 	backloggedChildCount uint32
-	// The next three fields are from the latest heartbeat.
+	// The next four fields are from the latest heartbeat.
 	primaryStateFormat uint32
 	primaryCreditBytes int
+	primaryBudget      budget.Estimate
 	primaryLeaseClock  time.Duration
 	// term is nil unless this voter is the primary.
 	term *termState
@@ -39,11 +41,10 @@ type Proposer struct {
 
 // termState is the state of this voter as the primary of one term.
 type termState struct {
-	number uint64
-	// batches are encoded command batches that wait for the next entry, until batchesDueAt at the latest.
-	batches      [][]byte
+	number    uint64
+	admission admission
+	// batchesDueAt is the end of the wait of deferrable batches.
 	batchesDueAt time.Duration
-	queuedBytes  int
 	buffer       []byte
 	proposedAt   time.Duration
 
@@ -55,14 +56,15 @@ type termState struct {
 	backlogs []backlogReport
 }
 
-func newTermState(number uint64, now time.Duration) *termState {
+func newTermState(number uint64, now time.Duration, estimate budget.Estimate) *termState {
 	extendLeases := defect.IsEnabled(defect.RestartLeasesAtElection)
 	return &termState{
-		number:  number,
-		pacer:   slicePacer{appliedIndexByID: map[uint64]uint64{}},
-		credit:  creditGranter{sampledAt: now},
-		upgrade: formatUpgrade{supportedByName: map[string]formatReport{}},
-		clock:   leaseClock{stampedAt: now, resumedAt: now, extendLeases: extendLeases},
+		number:    number,
+		admission: newAdmission(estimate),
+		pacer:     slicePacer{appliedIndexByID: map[uint64]uint64{}},
+		credit:    creditGranter{sampledAt: now},
+		upgrade:   formatUpgrade{supportedByName: map[string]formatReport{}},
+		clock:     leaseClock{stampedAt: now, resumedAt: now, extendLeases: extendLeases},
 	}
 }
 
@@ -85,7 +87,7 @@ func (p *Proposer) Advance(now time.Duration) { p.now = now }
 
 // BeginTerm reports that the voter has become the primary.
 func (p *Proposer) BeginTerm() {
-	p.term = newTermState(p.node.Term(), p.now)
+	p.term = newTermState(p.node.Term(), p.now, p.primaryBudget)
 	p.diskPressure.startTerm(p.now)
 	p.discardReplacedExtension()
 	p.detectOutage()
@@ -94,6 +96,7 @@ func (p *Proposer) BeginTerm() {
 // EndTerm reports that the voter is no longer the primary of the term of BeginTerm. The queued batches are dropped.
 func (p *Proposer) EndTerm() {
 	p.diskPressure.inherited = p.getCellDiskPressure()
+	p.primaryBudget = p.term.admission.budget.GetEstimate()
 	p.term = nil
 }
 
@@ -101,6 +104,9 @@ func (p *Proposer) EndTerm() {
 func (p *Proposer) RecordHeartbeat(heartbeat *peerwire.Heartbeat) {
 	p.diskPressure.inherited = heartbeat.DiskPressure
 	p.primaryCreditBytes, p.primaryStateFormat = int(heartbeat.CreditBytes), heartbeat.StateFormat
+	p.primaryBudget = budget.Estimate{
+		LimitBytes: int(heartbeat.BudgetBytes), BaseLatency: time.Duration(heartbeat.BaseLatencyNs),
+	}
 	p.recordPrimaryContact(heartbeat.MatchIndex)
 	p.recordPrimaryLeaseClock(time.Duration(heartbeat.LeaseClockNs))
 }
@@ -118,6 +124,10 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 	switch heartbeat, reply := message.Heartbeat, message.HeartbeatReply; {
 	case heartbeat != nil:
 		heartbeat.DiskPressure, heartbeat.CreditBytes = p.getCellDiskPressure(), uint32(p.GetCreditBytes())
+		if p.term != nil {
+			estimate := p.term.admission.budget.GetEstimate()
+			heartbeat.BudgetBytes, heartbeat.BaseLatencyNs = uint32(estimate.LimitBytes), int64(estimate.BaseLatency)
+		}
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func TestSilentMemberDelaysTheUpgrade(t *testing.T) {
-	p := &Proposer{term: newTermState(2, time.Hour), now: time.Hour}
+	p := &Proposer{term: newTermState(2, time.Hour, budget.Estimate{}), now: time.Hour}
 	p.term.upgrade.supportedByName["r2"] = formatReport{state.FormatVersion, p.now}
 	require.EqualValues(t, state.FormatVersion, p.getSupportedFormat("r2"))
 	p.now += 2 * time.Second

@@ -136,7 +136,7 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 		c.enqueueRead(peer, message.ReadIndexRequest)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
-		c.proposer.EnqueueBatch(message.CommandBatch, message.CommandsDeferrable)
+		c.proposer.EnqueueBatch(message)
 	case message.HeartbeatReply != nil && c.AcceptsHeartbeatReply(message):
 		c.proposer.RecordHeartbeatReply(peer, message.FromId, message.HeartbeatReply)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)

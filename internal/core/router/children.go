@@ -27,6 +27,7 @@ func (r *Router) stepChild(peer string, message *peerwire.PeerMessage) {
 	case message.CommandBatch != nil:
 		r.sendUpstream(&peerwire.PeerMessage{
 			CommandBatch: message.CommandBatch, CommandsDeferrable: message.CommandsDeferrable,
+			CommandRange: message.CommandRange,
 		})
 	}
 }

@@ -17,12 +17,15 @@ const (
 	largeRequestBytes = 16 << 10
 	// commandOverheadBytes is added to each request's size, so that a window also bounds their number.
 	commandOverheadBytes = 256
-	maxBatchBytes        = 512 << 10
+	// maxBatchBytes ends a batch, which is the unit in which the primary spends its budget.
+	maxBatchBytes = 8 << 10
 	// gatewayIDLifetime is how long, on the lease clock, the result of a gateway-assigned ID is kept.
 	gatewayIDLifetime = 3 * CallTimeout
 	// laneStallTimeout is the time without any answer after which a lane resends its calls. A new view or a reconnect
 	// reports every other loss, so this covers only a primary that could not take a request.
 	laneStallTimeout = CallTimeout / 4
+	// laneStallBytes of unanswered calls add one laneStallTimeout, for their transmission on a slow link.
+	laneStallBytes = 256 << 10
 
 	// MaxCreditBytes is View.CreditBytes while a majority applies entries promptly.
 	MaxCreditBytes = 1 << 20
@@ -52,8 +55,26 @@ func (r *Router) getWindowBytes(laneIndex int) int {
 		return MaxCreditBytes / 4
 	case laneRelayedReads:
 		return MaxCreditBytes
+	}
+	if r.view.IsSubscriber && r.view.Lagging {
+		// The primary's budget does not see the links of the tree, so the gateways behind a full one slow themselves.
+		return min(max(r.view.CreditBytes, 1), maxBatchBytes)
+	}
+	return max(r.view.CreditBytes, 1)
+}
+
+// relaysLane reports whether the results of the lane at laneIndex come from the primary, and not from the local state.
+// A change resends the lane's calls. Large entries make members lag, so large writes wait for any state but a stale one.
+func (v *View) relaysLane(laneIndex int) bool {
+	switch {
+	case laneIndex < priorityLaneCount:
+		return v.Lagging
+	case v.IsSubscriber:
+		return false
+	case laneIndex == laneLarge:
+		return v.Stale
 	default:
-		return max(r.view.CreditBytes, 1)
+		return v.Lagging
 	}
 }
 
@@ -69,6 +90,10 @@ type lane struct {
 	// that queue.
 	expired      []expiredWrite
 	expiredBytes int
+	// lastRangeToken ends the latest peerwire.CommandRange, and is 0 after requeueSent.
+	lastRangeToken uint64
+	// stallCount is the number of resends after laneStallTimeout.
+	stallCount int
 }
 
 type expiredWrite struct {
@@ -143,54 +168,77 @@ func (r *Router) enqueue(call *Call) {
 	f.lanes[call.laneIndex].queue = append(f.lanes[call.laneIndex].queue, call)
 }
 
+// outgoingBatch holds the commands for the next message to the log, and those for the next relay request.
+type outgoingBatch struct {
+	direct, relayed []*logwire.Command
+	sizeBytes       int
+}
+
+// sendQueued lets the lanes that need no budget share their batches.
 func (r *Router) sendQueued() {
-	f := &r.forwarder
-	var direct, relayed []*logwire.Command
-	batchBytes := 0
+	var batch outgoingBatch
 	for index := range laneCount {
-		queue, takenCount, limit := f.lanes[index].queue, 0, r.getWindowBytes(index)
-		for ; takenCount < len(queue) && f.lanes[index].getUsedWindowBytes() < limit; takenCount++ {
+		lane := &r.forwarder.lanes[index]
+		queue, takenCount, limit := lane.queue, 0, r.getWindowBytes(index)
+		isRelayed := r.view.relaysLane(index)
+		for ; takenCount < len(queue) && lane.getUsedWindowBytes() < limit; takenCount++ {
 			call := queue[takenCount]
 			if call.finished {
 				continue
 			}
-			command, isRelayed := r.markSent(
-				call,
-			), r.view.Lagging &&
-				(!r.view.IsSubscriber || index < priorityLaneCount)
+			command := r.markSent(call)
 			if isRelayed || call.Request.Class() != wire.ClassMutation {
 				call.wasRelayed = true
-				relayed = append(relayed, command)
+				batch.relayed = append(batch.relayed, command)
 			} else {
-				direct = append(direct, command)
+				batch.direct = append(batch.direct, command)
 			}
-			batchBytes += call.sizeBytes
-			if batchBytes >= maxBatchBytes {
-				r.sendCommands(direct, relayed)
-				direct, relayed, batchBytes = nil, nil, 0
+			batch.sizeBytes += call.sizeBytes
+			if batch.sizeBytes >= maxBatchBytes {
+				r.sendBatch(&batch, index)
 			}
 		}
 		clear(queue[:takenCount])
-		f.lanes[index].queue = queue[takenCount:]
+		lane.queue = queue[takenCount:]
 		if takenCount == len(queue) {
-			f.lanes[index].queue = queue[:0]
+			lane.queue = queue[:0]
+		}
+		if index+1 >= laneSmall { // The next lane needs a batch of its own.
+			r.sendBatch(&batch, index)
 		}
 	}
-	r.sendCommands(direct, relayed)
 }
 
-func (r *Router) sendCommands(direct, relayed []*logwire.Command) {
-	if len(direct) > 0 {
-		batch := wire.AppendMessage(nil, &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
+// sendBatch empties batch, whose last commands are from the lane at laneIndex.
+func (r *Router) sendBatch(batch *outgoingBatch, laneIndex int) {
+	if direct := batch.direct; len(direct) > 0 {
 		isUrgent := slices.ContainsFunc(
 			direct,
 			func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() },
 		)
-		r.sendUpstream(&peerwire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
+		r.sendUpstream(&peerwire.PeerMessage{
+			CommandBatch:       wire.AppendMessage(nil, &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: direct}),
+			CommandsDeferrable: !isUrgent, CommandRange: r.takeRange(direct, laneIndex),
+		})
 	}
-	if len(relayed) > 0 {
-		batch := &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}
-		r.sendUpstream(&peerwire.PeerMessage{RelayRequest: batch})
+	if len(batch.relayed) > 0 {
+		relayed := &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: batch.relayed}
+		r.sendUpstream(&peerwire.PeerMessage{RelayRequest: relayed})
+	}
+	*batch = outgoingBatch{}
+}
+
+// takeRange returns the range of the next commands of the lane at laneIndex, or nil if that needs no budget.
+func (r *Router) takeRange(commands []*logwire.Command, laneIndex int) *peerwire.CommandRange {
+	if laneIndex < laneSmall {
+		return nil
+	}
+	lane := &r.forwarder.lanes[laneIndex]
+	previousToken := cmp.Or(lane.lastRangeToken, commands[0].Token-1)
+	lane.lastRangeToken = commands[len(commands)-1].Token
+	return &peerwire.CommandRange{
+		GatewayNonce: r.nonce, IsLarge: laneIndex == laneLarge, Epoch: uint64(r.forwarder.resetCount + lane.stallCount),
+		PreviousToken: previousToken, LastToken: lane.lastRangeToken,
 	}
 }
 
@@ -293,7 +341,7 @@ func (l *lane) requeueSent() {
 		call.isSent = false
 	}
 	l.queue, l.sent, l.sentBytes = append(l.sent, l.queue...), nil, 0
-	l.expired, l.expiredBytes = nil, 0
+	l.expired, l.expiredBytes, l.lastRangeToken = nil, 0, 0
 }
 
 // checkLaneTimeouts takes time in proportion to the calls that have finished, however long the queues are. It resends
@@ -316,9 +364,33 @@ func (r *Router) checkLaneTimeouts() {
 				lane.sentBytes,
 			)
 		}
-		timeout := laneStallTimeout * time.Duration(1+lane.getUsedWindowBytes()/(maxBatchBytes/2))
+		timeout := laneStallTimeout * time.Duration(1+lane.getUsedWindowBytes()/laneStallBytes)
 		if lane.getUsedWindowBytes() > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {
+			lane.stallCount++
 			lane.requeueSent()
+		}
+		if index >= laneSmall {
+			r.refuseOldest(lane)
+		}
+	}
+}
+
+// refuseOldest ends the calls that have waited for credit for half the time that the oldest sent call has left. They
+// would otherwise be sent just before their deadline, and a lasting overload would spend the whole budget on writes
+// whose callers get no result. The calls that have waited for a new primary get their turn first.
+func (r *Router) refuseOldest(l *lane) {
+	if r.view.Primary == "" || r.now-r.routedSince < CallTimeout/2 || len(l.sent) == 0 {
+		return
+	}
+	maxWait := (l.sent[0].deadline - r.now) / 2
+	for ; len(l.queue) > 0; l.queue[0], l.queue = nil, l.queue[1:] {
+		switch call := l.queue[0]; {
+		case call.finished:
+		case call.sendCount > 0 || call.relayingPeer != "" || call.deadline-r.now > CallTimeout-maxWait:
+			return
+		default:
+			r.finish(call, wire.NewErrorResponse(wire.Code_OVERLOADED,
+				"the cell's log had no capacity for the request within %v", maxWait.Round(time.Millisecond)))
 		}
 	}
 }

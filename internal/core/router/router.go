@@ -110,6 +110,8 @@ type Router struct {
 	view View
 	// target is the last view with a primary, to which the pending requests were sent.
 	target View
+	// routedSince is when the primary or the term last changed.
+	routedSince time.Duration
 	// routeEpoch changes whenever the children's commands may have been lost. It starts at a random value.
 	routeEpoch   uint64
 	forwarder    forwarder
@@ -156,18 +158,22 @@ func (r *Router) SetView(view View) {
 	if r.target.Primary == r.name && view.Primary != r.name {
 		r.abandonRelayedCalls()
 	}
-	switch {
-	case !view.hasRouteOf(&r.target):
+	if !view.hasRouteOf(&r.target) {
 		r.restartRoute()
-	case view.Lagging == r.target.Lagging:
-	case view.IsSubscriber:
-		r.requeueLanes(priorityLaneCount)
-	default:
-		r.resendAll()
+	} else if view.Lagging != r.target.Lagging && !view.IsSubscriber {
+		r.restartReads()
+	}
+	for index := range laneCount {
+		if view.relaysLane(index) != r.target.relaysLane(index) {
+			r.forwarder.lanes[index].requeueSent()
+		}
 	}
 	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
 		r.reader.confirmers = newConfirmerSet(r.name, view, r.target.Primary)
 		r.restartReads()
+	}
+	if view.Primary != r.target.Primary || view.Term != r.target.Term {
+		r.routedSince = r.now
 	}
 	r.target = view
 }
@@ -203,15 +209,10 @@ func (r *Router) restartRoute() {
 }
 
 func (r *Router) resendAll() {
-	r.requeueLanes(laneCount)
-	r.restartReads()
-}
-
-// requeueLanes resends the unanswered calls of the first count lanes.
-func (r *Router) requeueLanes(count int) {
-	for index := range count {
+	for index := range laneCount {
 		r.forwarder.lanes[index].requeueSent()
 	}
+	r.restartReads()
 }
 
 // Accepts reports whether message is for the Router rather than for the replica's core.

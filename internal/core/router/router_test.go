@@ -24,6 +24,7 @@ type fixture struct {
 	now    time.Duration
 
 	commands      []*logwire.Command
+	ranges        []*peerwire.CommandRange
 	askedPeers    []string
 	executedReads []*Call
 	responses     map[*Call]*wire.Response
@@ -42,6 +43,9 @@ func (f *fixture) Send(peer string, message *peerwire.PeerMessage) {
 	batch := &logwire.CommandBatch{}
 	require.NoError(f.t, batch.UnmarshalVT(message.CommandBatch))
 	f.commands = append(append(f.commands, batch.Commands...), message.RelayRequest.GetCommands()...)
+	if message.CommandRange != nil {
+		f.ranges = append(f.ranges, message.CommandRange)
+	}
 	if message.ReadIndexRequest != nil {
 		f.askedPeers = append(f.askedPeers, peer)
 	}

@@ -153,6 +153,7 @@ type PeerMessage struct {
 	// From a gateway to the primary.
 	CommandBatch       []byte                `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
 	CommandsDeferrable bool                  `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
+	CommandRange       *CommandRange         `protobuf:"bytes,15,opt,name=command_range,json=commandRange,proto3" json:"command_range,omitempty"`                    // beside command_batch, unless its commands have priority or come from 65b3af6
 	RelayRequest       *logwire.CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
 	Advertisement      *Advertisement        `protobuf:"bytes,70,opt,name=advertisement,proto3" json:"advertisement,omitempty"`
 	// From the primary to a gateway.
@@ -278,6 +279,13 @@ func (x *PeerMessage) GetCommandsDeferrable() bool {
 		return x.CommandsDeferrable
 	}
 	return false
+}
+
+func (x *PeerMessage) GetCommandRange() *CommandRange {
+	if x != nil {
+		return x.CommandRange
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetRelayRequest() *logwire.CommandBatch {
@@ -506,6 +514,86 @@ func (x *MemberReport) GetMembershipVersion() uint64 {
 	return 0
 }
 
+// CommandRange describes a command_batch that waits for the primary's budget. The batch has all unanswered commands
+// of one lane of a gateway with tokens after previous_token, up to last_token.
+type CommandRange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GatewayNonce uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
+	// The lane is that of the large writes, and not that of the small ones.
+	IsLarge bool `protobuf:"varint,2,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	// Changes when the gateway needs new copies in the log, because it may have missed the results of the earlier ones.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PreviousToken uint64 `protobuf:"varint,4,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
+	LastToken     uint64 `protobuf:"varint,5,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandRange) Reset() {
+	*x = CommandRange{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandRange) ProtoMessage() {}
+
+func (x *CommandRange) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandRange.ProtoReflect.Descriptor instead.
+func (*CommandRange) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CommandRange) GetGatewayNonce() uint64 {
+	if x != nil {
+		return x.GatewayNonce
+	}
+	return 0
+}
+
+func (x *CommandRange) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
+	}
+	return false
+}
+
+func (x *CommandRange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CommandRange) GetPreviousToken() uint64 {
+	if x != nil {
+		return x.PreviousToken
+	}
+	return 0
+}
+
+func (x *CommandRange) GetLastToken() uint64 {
+	if x != nil {
+		return x.LastToken
+	}
+	return 0
+}
+
 // Subscription asks a parent for its status, and optionally for its log. A subscriber repeats it, and a parent
 // forgets a subscriber that has stopped doing so.
 type Subscription struct {
@@ -535,7 +623,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +635,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +648,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Subscription) GetNonce() uint64 {
@@ -675,7 +763,7 @@ type ParentStatus struct {
 
 func (x *ParentStatus) Reset() {
 	*x = ParentStatus{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +775,7 @@ func (x *ParentStatus) String() string {
 func (*ParentStatus) ProtoMessage() {}
 
 func (x *ParentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +788,7 @@ func (x *ParentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentStatus.ProtoReflect.Descriptor instead.
 func (*ParentStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParentStatus) GetSubscriberNonce() uint64 {
@@ -828,7 +916,7 @@ type TreeDirectory struct {
 
 func (x *TreeDirectory) Reset() {
 	*x = TreeDirectory{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +928,7 @@ func (x *TreeDirectory) String() string {
 func (*TreeDirectory) ProtoMessage() {}
 
 func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +941,7 @@ func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeDirectory.ProtoReflect.Descriptor instead.
 func (*TreeDirectory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TreeDirectory) GetClients() *wire.MemberDirectory {
@@ -889,7 +977,7 @@ type ConfirmedState struct {
 
 func (x *ConfirmedState) Reset() {
 	*x = ConfirmedState{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +989,7 @@ func (x *ConfirmedState) String() string {
 func (*ConfirmedState) ProtoMessage() {}
 
 func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1002,7 @@ func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedState.ProtoReflect.Descriptor instead.
 func (*ConfirmedState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfirmedState) GetIndex() uint64 {
@@ -949,7 +1037,7 @@ type StreamConfiguration struct {
 
 func (x *StreamConfiguration) Reset() {
 	*x = StreamConfiguration{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1049,7 @@ func (x *StreamConfiguration) String() string {
 func (*StreamConfiguration) ProtoMessage() {}
 
 func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1062,7 @@ func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamConfiguration.ProtoReflect.Descriptor instead.
 func (*StreamConfiguration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamConfiguration) GetIndex() uint64 {
@@ -1004,7 +1092,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1104,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1117,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogPage) GetStreamId() uint64 {
@@ -1064,7 +1152,7 @@ type StreamEntry struct {
 
 func (x *StreamEntry) Reset() {
 	*x = StreamEntry{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1164,7 @@ func (x *StreamEntry) String() string {
 func (*StreamEntry) ProtoMessage() {}
 
 func (x *StreamEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1177,7 @@ func (x *StreamEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntry.ProtoReflect.Descriptor instead.
 func (*StreamEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamEntry) GetTerm() uint64 {
@@ -1117,7 +1205,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1217,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1230,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRequest) GetCellId() uint64 {
@@ -1185,7 +1273,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1285,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1298,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1315,7 +1403,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1415,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1428,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetRaftId() uint64 {
@@ -1370,7 +1458,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1470,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1483,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ColdStart) GetTerm() uint64 {
@@ -1429,7 +1517,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1529,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1542,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1483,7 +1571,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1583,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1596,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1568,6 +1656,9 @@ type Heartbeat struct {
 	StateFormat uint32 `protobuf:"varint,61,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// Bounds the unanswered mutations of the receiver's gateway, other than renewals and releases.
 	CreditBytes uint32 `protobuf:"varint,15,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	// The cell's budget, with which the receiver starts if it becomes the primary. 65b3af6 sends 0.
+	BudgetBytes   uint32 `protobuf:"varint,16,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	BaseLatencyNs int64  `protobuf:"varint,17,opt,name=base_latency_ns,json=baseLatencyNs,proto3" json:"base_latency_ns,omitempty"`
 	// A state checksum on which a majority agrees.
 	Verified *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The last index that every answering member has stored. Backups retain the log after it, in case
@@ -1589,7 +1680,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1692,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1705,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -1729,6 +1820,20 @@ func (x *Heartbeat) GetCreditBytes() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetBudgetBytes() uint32 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetBaseLatencyNs() int64 {
+	if x != nil {
+		return x.BaseLatencyNs
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetVerified() *StateChecksum {
 	if x != nil {
 		return x.Verified
@@ -1804,7 +1909,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1921,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1934,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -1929,7 +2034,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2046,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2059,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1988,7 +2093,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2105,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2118,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -2092,7 +2197,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2209,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2222,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -2356,7 +2461,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2473,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2486,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -2475,7 +2580,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2592,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2605,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -2543,7 +2648,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2660,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2673,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -2596,7 +2701,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2713,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2726,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -2660,7 +2765,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2777,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2790,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Admission) GetName() string {
@@ -2730,7 +2835,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2847,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2860,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -2797,7 +2902,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2914,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2927,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Member) GetName() string {
@@ -2883,7 +2988,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3000,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3013,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -2967,7 +3072,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3084,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3097,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -3067,7 +3172,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3184,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3197,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -3176,7 +3281,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3293,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3306,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Identity) GetName() string {
@@ -3260,7 +3365,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3377,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3390,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -3321,7 +3426,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x8f\v\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xcf\v\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3335,6 +3440,7 @@ const file_peer_proto_rawDesc = "" +
 	"initialize\x12#\n" +
 	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12/\n" +
 	"\x13commands_deferrable\x18\r \x01(\bR\x12commandsDeferrable\x12>\n" +
+	"\rcommand_range\x18\x0f \x01(\v2\x19.lockcell.v1.CommandRangeR\fcommandRange\x12>\n" +
 	"\rrelay_request\x18\n" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
 	"\radvertisement\x18F \x01(\v2\x1a.lockcell.v1.AdvertisementR\radvertisement\x128\n" +
@@ -3361,7 +3467,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vlag_entries\x18\x02 \x01(\x04R\n" +
 	"lagEntries\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xaf\x03\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xaa\x01\n" +
+	"\fCommandRange\x12#\n" +
+	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x19\n" +
+	"\bis_large\x18\x02 \x01(\bR\aisLarge\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
+	"\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xaf\x03\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3452,7 +3565,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd7\x06\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa2\a\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3472,7 +3585,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0estable_time_ns\x18\x0e \x01(\x03R\fstableTimeNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x12!\n" +
 	"\fstate_format\x18= \x01(\rR\vstateFormat\x12!\n" +
-	"\fcredit_bytes\x18\x0f \x01(\rR\vcreditBytes\x126\n" +
+	"\fcredit_bytes\x18\x0f \x01(\rR\vcreditBytes\x12!\n" +
+	"\fbudget_bytes\x18\x10 \x01(\rR\vbudgetBytes\x12&\n" +
+	"\x0fbase_latency_ns\x18\x11 \x01(\x03R\rbaseLatencyNs\x126\n" +
 	"\bverified\x18\n" +
 	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +
 	"\x10replicated_index\x18\f \x01(\x04R\x0freplicatedIndex\x12'\n" +
@@ -3663,114 +3778,116 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
 	(*MemberProbe)(nil),          // 3: lockcell.v1.MemberProbe
 	(*MemberReport)(nil),         // 4: lockcell.v1.MemberReport
-	(*Subscription)(nil),         // 5: lockcell.v1.Subscription
-	(*ParentStatus)(nil),         // 6: lockcell.v1.ParentStatus
-	(*TreeDirectory)(nil),        // 7: lockcell.v1.TreeDirectory
-	(*ConfirmedState)(nil),       // 8: lockcell.v1.ConfirmedState
-	(*StreamConfiguration)(nil),  // 9: lockcell.v1.StreamConfiguration
-	(*LogPage)(nil),              // 10: lockcell.v1.LogPage
-	(*StreamEntry)(nil),          // 11: lockcell.v1.StreamEntry
-	(*SnapshotRequest)(nil),      // 12: lockcell.v1.SnapshotRequest
-	(*RaftMessage)(nil),          // 13: lockcell.v1.RaftMessage
-	(*Fence)(nil),                // 14: lockcell.v1.Fence
-	(*ColdStart)(nil),            // 15: lockcell.v1.ColdStart
-	(*LogPosition)(nil),          // 16: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),            // 17: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),            // 18: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),       // 19: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 20: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 21: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 22: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 23: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 24: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 25: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 26: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 27: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 28: lockcell.v1.PeerHello
-	(*Member)(nil),               // 29: lockcell.v1.Member
-	(*Membership)(nil),           // 30: lockcell.v1.Membership
-	(*Configuration)(nil),        // 31: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 32: lockcell.v1.Genesis
-	(*Identity)(nil),             // 33: lockcell.v1.Identity
-	(*Dispute)(nil),              // 34: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 35: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 36: lockcell.v1.MemberDirectory
-	(*logwire.Registration)(nil), // 37: lockcell.v1.Registration
-	(logwire.DiskPressure)(0),    // 38: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 39: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 40: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 41: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 42: lockcell.v1.Response
+	(*CommandRange)(nil),         // 5: lockcell.v1.CommandRange
+	(*Subscription)(nil),         // 6: lockcell.v1.Subscription
+	(*ParentStatus)(nil),         // 7: lockcell.v1.ParentStatus
+	(*TreeDirectory)(nil),        // 8: lockcell.v1.TreeDirectory
+	(*ConfirmedState)(nil),       // 9: lockcell.v1.ConfirmedState
+	(*StreamConfiguration)(nil),  // 10: lockcell.v1.StreamConfiguration
+	(*LogPage)(nil),              // 11: lockcell.v1.LogPage
+	(*StreamEntry)(nil),          // 12: lockcell.v1.StreamEntry
+	(*SnapshotRequest)(nil),      // 13: lockcell.v1.SnapshotRequest
+	(*RaftMessage)(nil),          // 14: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 15: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 16: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 17: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 18: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 19: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 20: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 21: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 22: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 23: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 24: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 25: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 26: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 27: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 28: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 29: lockcell.v1.PeerHello
+	(*Member)(nil),               // 30: lockcell.v1.Member
+	(*Membership)(nil),           // 31: lockcell.v1.Membership
+	(*Configuration)(nil),        // 32: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 33: lockcell.v1.Genesis
+	(*Identity)(nil),             // 34: lockcell.v1.Identity
+	(*Dispute)(nil),              // 35: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 36: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 37: lockcell.v1.MemberDirectory
+	(*logwire.Registration)(nil), // 38: lockcell.v1.Registration
+	(logwire.DiskPressure)(0),    // 39: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 40: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 41: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 42: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 43: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	13, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	18, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	19, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	22, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	32, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	35, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	25, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	26, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	36, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	23, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	23, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	20, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	24, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	5,  // 13: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
-	6,  // 14: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
-	10, // 15: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
-	12, // 16: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
-	3,  // 17: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
-	4,  // 18: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
-	8,  // 19: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	9,  // 20: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	32, // 21: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	7,  // 22: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
-	36, // 23: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
-	37, // 24: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
-	16, // 25: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	11, // 26: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	17, // 27: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 28: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	14, // 29: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	16, // 30: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	15, // 31: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	16, // 32: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	21, // 33: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	38, // 34: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	21, // 35: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	38, // 36: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 37: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 38: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	27, // 39: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	30, // 40: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	15, // 41: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	32, // 42: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	39, // 43: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	40, // 44: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	41, // 45: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	42, // 46: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	16, // 47: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	29, // 48: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	30, // 49: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	15, // 50: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	27, // 51: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	30, // 52: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	32, // 53: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	34, // 54: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	30, // 55: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	14, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	19, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	20, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	23, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	33, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	5,  // 5: lockcell.v1.PeerMessage.command_range:type_name -> lockcell.v1.CommandRange
+	36, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	26, // 7: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	27, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	37, // 9: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	24, // 10: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	24, // 11: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	21, // 12: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	25, // 13: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	6,  // 14: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
+	7,  // 15: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
+	11, // 16: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	13, // 17: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
+	3,  // 18: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
+	4,  // 19: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
+	9,  // 20: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	10, // 21: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	33, // 22: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	8,  // 23: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	37, // 24: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	38, // 25: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	17, // 26: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	12, // 27: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	18, // 28: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 29: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	15, // 30: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	17, // 31: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	16, // 32: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	17, // 33: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	22, // 34: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	39, // 35: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	22, // 36: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	39, // 37: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 38: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 39: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	28, // 40: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	31, // 41: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	16, // 42: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	33, // 43: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	40, // 44: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	41, // 45: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	42, // 46: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	43, // 47: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	17, // 48: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	30, // 49: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	31, // 50: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	16, // 51: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	28, // 52: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	31, // 53: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	33, // 54: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	35, // 55: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	31, // 56: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3778,15 +3895,15 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[21].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

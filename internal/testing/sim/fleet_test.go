@@ -29,7 +29,8 @@ type fleet struct {
 func newFleetSettings(packetsPerSecond, clientCount int) settings {
 	chosen := newSettings(5)
 	chosen.linkLatency, chosen.cachesWholeLog = time.Millisecond, true
-	chosen.replicaLink, chosen.clientWeight = linkLimit{packetsPerSecond, 200 * time.Millisecond}, referenceWorkerCount/clientCount
+	chosen.replicaLink = linkLimit{packetsPerSecond: packetsPerSecond, maxQueueDelay: 200 * time.Millisecond}
+	chosen.clientWeight = referenceWorkerCount / clientCount
 	return chosen
 }
 
@@ -60,6 +61,7 @@ func (f *fleet) scheduleOperation(c *client) {
 			f.pendingCount, f.latencies = f.pendingCount-1, append(f.latencies, s.now-op.invokedAt)
 		}
 		s.requireNever(stateJeopardy)
+		s.requireTrue(c.session != nil, "every client has a session")
 		if f.pendingCount++; s.drawBool(mutationShare) {
 			c.startSessionCall(s.newPutRequest(filePaths[0]), unlimitedTimeout, done)
 		} else {

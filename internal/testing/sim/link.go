@@ -7,6 +7,7 @@ import (
 
 // Parameters of Linux's TCP.
 const (
+	headerBytes                 = 66
 	packetBytes                 = 1400
 	maxSegmentPacketCount       = 16
 	initialWindowPacketCount    = 10
@@ -21,6 +22,8 @@ type linkLimit struct {
 	packetsPerSecond int
 	// maxQueueDelay bounds the queue, which drops further packets.
 	maxQueueDelay time.Duration
+	// limitsBytes makes a packet that is not full take only its share of the time.
+	limitsBytes bool
 }
 
 type link struct {
@@ -39,7 +42,7 @@ func (s *simulation) getZoneDelay(from, to *link) time.Duration {
 }
 
 // enqueue returns the time from now until the packets have left.
-func (l *link) enqueue(now time.Duration, packetCount int) (delay time.Duration, isDropped bool) {
+func (l *link) enqueue(now time.Duration, packetCount, sizeBytes int) (delay time.Duration, isDropped bool) {
 	if l.packetsPerSecond == 0 {
 		return 0, false
 	}
@@ -48,7 +51,11 @@ func (l *link) enqueue(now time.Duration, packetCount int) (delay time.Duration,
 		return 0, true
 	}
 	l.sentCount += packetCount
-	l.idleAt = max(l.idleAt, now) + time.Duration(packetCount)*time.Second/time.Duration(l.packetsPerSecond)
+	duration := time.Duration(packetCount) * time.Second / time.Duration(l.packetsPerSecond)
+	if l.limitsBytes {
+		duration = time.Duration(sizeBytes+headerBytes) * time.Second / time.Duration(l.packetsPerSecond*packetBytes)
+	}
+	l.idleAt = max(l.idleAt, now) + duration
 	return l.idleAt - now, false
 }
 
@@ -135,11 +142,11 @@ func (t *stream) fillWindow() {
 
 // transmit sends data, or a bare acknowledgement if that is nil.
 func (t *stream) transmit(data *segment) {
-	s, reverse, packetCount := t.simulation, t.reverse, 1
+	s, reverse, packetCount, sizeBytes := t.simulation, t.reverse, 1, 0
 	if data != nil {
-		packetCount = data.countPackets()
+		packetCount, sizeBytes = data.countPackets(), data.sizeBytes
 	}
-	delay, isDropped := t.link.enqueue(s.now, t.weight*packetCount)
+	delay, isDropped := t.link.enqueue(s.now, t.weight*packetCount, t.weight*sizeBytes)
 	if reverse.owedSince = 0; data != nil {
 		data.sentAt, data.isDropped = s.now, isDropped
 		reverse.isInteractive = reverse.isInteractive || s.now-reverse.receivedAt < acknowledgementDelay

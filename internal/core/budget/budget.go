@@ -1,0 +1,113 @@
+// Package budget bounds the bytes in a pipeline to what that completes within a target latency, so that an overload
+// waits in front of the pipeline, where urgent work can pass it. It reads no clock. See journal/log-budget.md.
+package budget
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
+)
+
+const (
+	// maxBytes is twice what Raft keeps in flight to one backup.
+	maxBytes = 2 << 20
+	minBytes = 8 << 10
+	// baseSampleBytes in the pipeline build no queue of consequence, so their latency is the base latency.
+	baseSampleBytes = 2 * minBytes
+	// queueDelay is how long the data in the pipeline may delay later data.
+	queueDelay = 20 * time.Millisecond
+)
+
+// Budget is the capacity of a first-in, first-out pipeline times its target latency. Only a completion changes the
+// limit, so an outage freezes it.
+type Budget struct {
+	baseLatency                           time.Duration
+	limitBytes, usedBytes, completedBytes int
+	// reservations are the open ones, oldest first.
+	reservations []reservation
+	// wasLate says that the latest completion exceeded the target latency.
+	wasLate bool
+}
+
+type reservation struct {
+	startedAt time.Duration
+	sizeBytes int
+	// usedBytes, which includes sizeBytes, and completedBytes are those of the Budget at startedAt.
+	usedBytes, completedBytes int
+	// followsLateData is Budget.wasLate at startedAt.
+	followsLateData          bool
+	isBaseSample, hasBacklog bool
+}
+
+// Estimate is what a Budget has learned about its pipeline. A field is 0 if it is unknown.
+type Estimate struct {
+	LimitBytes  int
+	BaseLatency time.Duration
+}
+
+// New returns a Budget that starts from estimate.
+func New(estimate Estimate) Budget {
+	return Budget{limitBytes: clampLimit(cmp.Or(estimate.LimitBytes, maxBytes)), baseLatency: estimate.BaseLatency}
+}
+
+// GetEstimate returns the current estimate.
+func (b *Budget) GetEstimate() Estimate { return Estimate{b.limitBytes, b.baseLatency} }
+
+func clampLimit(limitBytes int) int { return min(max(limitBytes, minBytes), maxBytes) }
+
+// GetLimitBytes returns the current limit.
+func (b *Budget) GetLimitBytes() int { return b.limitBytes }
+
+// getTargetLatency allows twice the base latency, because data can just miss a sync or a batch.
+func (b *Budget) getTargetLatency() time.Duration { return 2*b.baseLatency + queueDelay }
+
+func (b *Budget) getOldestAge(now time.Duration) time.Duration {
+	if len(b.reservations) == 0 {
+		return 0
+	}
+	return now - b.reservations[0].startedAt
+}
+
+// IsBlocked reports whether the pipeline is late, so that no data should enter it, whatever the limit. That covers the
+// start of an overload, before completions have measured the capacity.
+func (b *Budget) IsBlocked(now time.Duration) bool {
+	return b.usedBytes >= minBytes && b.getOldestAge(now) > b.getTargetLatency()
+}
+
+// Reserve records that sizeBytes enter the pipeline, whatever the limit. hasBacklog says that more data waits for the
+// budget. The links may then be full although the pipeline is empty, so only the lowest limits give a base latency.
+func (b *Budget) Reserve(now time.Duration, sizeBytes int, hasBacklog bool) {
+	b.usedBytes += sizeBytes
+	b.reservations = append(b.reservations, reservation{
+		startedAt: now, sizeBytes: sizeBytes, usedBytes: b.usedBytes, completedBytes: b.completedBytes,
+		followsLateData: b.wasLate, hasBacklog: hasBacklog,
+		isBaseSample: b.usedBytes <= baseSampleBytes && (!hasBacklog || b.limitBytes <= baseSampleBytes),
+	})
+}
+
+// CompleteOldest records that the data of the oldest open reservation has left the pipeline.
+func (b *Budget) CompleteOldest(now time.Duration) {
+	oldest, latency := b.reservations[0], max(b.getOldestAge(now), 1)
+	b.reservations = b.reservations[1:]
+	b.usedBytes, b.completedBytes = b.usedBytes-oldest.sizeBytes, b.completedBytes+oldest.sizeBytes
+	if oldest.isBaseSample || b.baseLatency == 0 {
+		b.baseLatency = timing.SmoothEstimate(cmp.Or(b.baseLatency, latency), latency)
+	}
+	b.wasLate = latency > b.getTargetLatency()
+	// The bytes that have completed during the latency give the rate of the pipeline.
+	rate := float64(b.completedBytes-oldest.completedBytes) / latency.Seconds()
+	measuredBytes := int(min(rate*b.getTargetLatency().Seconds(), maxBytes))
+	switch {
+	case b.wasLate && oldest.usedBytes <= minBytes: // No limit would have prevented the delay.
+	case b.wasLate && oldest.followsLateData:
+		b.limitBytes = min(b.limitBytes, measuredBytes)
+	case b.wasLate: // One stall says little about the capacity.
+		b.limitBytes = min(b.limitBytes, max(b.limitBytes-oldest.sizeBytes, measuredBytes))
+	case !oldest.hasBacklog: // The load is below the capacity, and may come in bursts.
+		b.limitBytes += oldest.sizeBytes
+	default:
+		b.limitBytes = max(b.limitBytes, min(b.limitBytes+oldest.sizeBytes, measuredBytes))
+	}
+	b.limitBytes = clampLimit(b.limitBytes)
+}

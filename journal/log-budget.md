@@ -1,0 +1,80 @@
+# One budget for the log
+
+**Problem.** Each gateway had a credit of 1 MiB for small writes and as much for large ones, and the primary proposed whatever arrived.
+Nothing related those bytes to the rate of replication, and a renewal waited behind all of them. Sixteen writers of 1 MB transactions
+on links of 100 Mbit/s stopped small writes for 44 s, and all six locks were lost. A tree of gateways did worse: its queues between members overflowed.
+
+**Decision.** The primary admits writes to the log within one budget, from three queues, and divides the gateways' credit from that budget.
+[Architecture](../docs/architecture.md#the-budget-of-the-log) has the rules.
+
+## Why the budget is spent at the primary
+
+The first plan was to divide the budget down the tree, and to let the gateways enforce it. It was not built, for these reasons:
+
+- A share follows the demand only as fast as reports travel, which is 100 ms for each level. The backlog of a failover would wait for that.
+- The budget of a slow link is about 100 kB, and one write can have 1 MB. Some member must decide whose turn it is, and the primary's queue does that without a message.
+- The primary can order batches without decoding them, if a gateway sends its lanes in separate batches. [commit-path.md](commit-path.md) had overlooked that.
+
+Credit thus no longer has to be exact. It only keeps the primary's queues well below the timeout of a call.
+
+A window that each gateway derives from its own latency was rejected on paper. A gateway with little traffic takes the queue of the others
+for its base latency and raises its window, the others then do the same, and all end at the maximum.
+
+## Steps
+
+All values are simulated, from one seed. The command is below. *Large* is the sixteen writers. *Small* is 1,400 writes of 1 kB a second for 20 s on links of 24 Mbit/s.
+The primary's link can carry 3,125 and 750 kB/s of them. The rows add up, and give the kB/s of the writes that succeeded.
+
+```sh
+go test ./internal/testing/sim -run xxx -bench LogOverload -benchtime 1x
+```
+
+| Step | Small, voters alone | Small, six gateways | Large, six gateways |
+|---|---|---|---|
+| Before | 353; 2 jeopardies; a release took 14 s | A peer queue overflows | A peer queue overflows |
+| The budget, credit from it, and a backoff for changes of the parent | 628; a release takes 0.7 s | 323; 9,298 outcomes unknown | 650; 26 outcomes unknown |
+| The primary drops resent copies, a late log admits nothing, and a write that waits too long is refused | | 606 | 2,900 |
+| No base latency from a backlogged log | 665; no outcome unknown | 621 | |
+| A lagging subscriber sends 8 KiB | | 620 | 2,800 |
+
+With 24 gateways, the last step raised *small* from 68 to 106 kB/s, and cut the slowest release from 16 s to 7 s.
+
+What each step answered:
+
+- **Changes of the parent.** On a full link every parent is late or silent in turn. Six gateways changed their parents 50 times a second, and each change resent up to
+  2 MiB of commands and 4 MiB of entries. The budget alone did not prevent the overflow.
+- **Copies.** With the backoff, resent commands still filled the primary's queue: 46 MB for 16 MB of distinct writes. Dropping the old copy instead of the new one
+  would cost a write its position at each change.
+- **The start of an overload.** The budget starts at 2 MiB, which a slow link needs seconds to carry. The first version shrank it only by the size of each late entry, and
+  releases waited 3.7 s behind a slow applier. They now wait 0.6 s. A single late entry still cuts little, so that a stall of the primary does not throttle its own backlog.
+  A log that admitted writes until it was twice as late as its target let the link drop heartbeats, and 3 of 30 seeds had an election. With the target itself, none had.
+- **Refusals.** A queue in order of arrival sends each write just before its timeout. The log was busy, and from the tenth second on almost no caller got a result.
+- **The base latency.** Backups outside the majority keep the link full after the log has drained. Samples from such moments raised the base latency from 20 to 76 ms, and the budget with it.
+- **Relayed large writes.** A 1 MB entry makes a voter lag, and each change of that state resent the voter's writes through the other path. Large writes are now relayed only by a stale voter.
+  With eight learners, that and the shorter wait before a refusal gave 750 kB/s. No run isolates them.
+
+Other bottlenecks, before and after:
+
+| Load | kB/s | Median small write, ms | Slowest release, ms |
+|---|---|---|---|
+| 100 writers of 256 KiB on 1 Gbit/s, voters alone | 30,540; 29,753 | 129; 37 | 169; 69 |
+| The same through six gateways | 20,972; 28,770 | 388; 49 | 861; 300 |
+| Twice what the appliers can do, voters alone | 106; 190 | 5,844; 3,403 | 3,773; 631 |
+| Syncs of 100 ms, voters alone | 12,700; 12,891 | 180; 181 | 348; 348 |
+
+## What did not work
+
+| Attempt | Result |
+|---|---|
+| The simulator's links, which counted packets | At 24 Mbit/s heartbeats filled them. They can now count bytes |
+| A parent is not late while its child is still receiving | No change. Most changes are for silence |
+| A silence timeout of three times a parent's longest recent gap | *Large* through six gateways fell from 2,800 to 2,050 kB/s |
+| Timeouts for parents that grow with the backoff | 1,700-2,700 kB/s against 1,800-2,350, in three seeds with eight gateways in one zone |
+| No large write while most gateways report that they lag | 2,000-2,150 kB/s in the same runs |
+| The applied index of a majority returns the budget | Not built. Two stalled appliers of three would stop all writes. Credit still follows the majority |
+
+## What remains
+
+The budget sees the primary's link, the disks and the appliers, but not the links of the tree. With 24 gateways on links of 100 Mbit/s, *large* still collapses, to 400 kB/s with
+sessions in jeopardy. The parents' links fill, their statuses are lost, and the children leave the relays for a few backups and upload their writes again.
+Eight learners reach half of their limit in *small*, and their latency had not recovered after 2 s.
