@@ -141,6 +141,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [drill-scripts](drill-scripts.md): Scripts are validated before they run.
 - [drill-agents](drill-agents.md): One runner serves one machine and many.
 - [drill-network-faults](drill-network-faults.md): Network faults reach the replicas as silence.
+- [drill-conditions](drill-conditions.md): Links, disks and members are slowed down without state that outlives the drill.
+- [drill-collapses](drill-collapses.md): The collapses of `65b3af6` on one machine.
 - [drill-commands](drill-commands.md): A drill can run a team's own worker.
 - [drill-evidence](drill-evidence.md): A drill does not pass without evidence.
 - [drill-gateways](drill-gateways.md): Drills start gateways and count packets.
