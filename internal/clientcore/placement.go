@@ -104,14 +104,15 @@ func (p *Pool) maintainPlacement(now time.Duration) time.Duration {
 }
 
 // selectPlacementTarget returns the endpoint to dial so that the first two working candidates have a connection, or nil.
-// It also returns when a better candidate becomes eligible.
+// Failed candidates take turns after the others, so that none hides a working one. It also returns when a better
+// candidate becomes eligible.
 func selectPlacementTarget(candidates []*endpoint, now time.Duration) (target *endpoint, eligibleAt time.Duration) {
 	eligibleAt = Never
 	workingCount, socketCount := 0, 0
 	for _, e := range candidates {
 		switch {
 		case workingCount == targetConnectionCount || socketCount == maxPlacementSockets:
-			return nil, eligibleAt
+			return target, eligibleAt
 		case e.connection != nil && e.connection.getRank(now) == rankPreferred:
 			workingCount++
 			socketCount++
@@ -119,11 +120,19 @@ func selectPlacementTarget(candidates []*endpoint, now time.Duration) (target *e
 			socketCount++
 		case now < e.eligibleAt:
 			eligibleAt = min(eligibleAt, e.eligibleAt)
-		default:
-			return e, eligibleAt
+		case target == nil || e.getFailedDialTime() < target.getFailedDialTime():
+			target = e
 		}
 	}
-	return nil, eligibleAt
+	return target, eligibleAt
+}
+
+// getFailedDialTime returns the start of the latest dial of e if the placement's has failed, and otherwise 0.
+func (e *endpoint) getFailedDialTime() time.Duration {
+	if e.placementFailureCount == 0 {
+		return 0
+	}
+	return e.dialedAt
 }
 
 // maybeDialPlacementTarget dials target, which may be nil, once a dial has been needed for a random delay.

@@ -235,3 +235,22 @@ func TestClientAdoptsARestoredCellOnlyWhenItsEndpointsAgree(t *testing.T) {
 		require.Len(t, h.pool.endpoints, tierVoterCount)
 	}
 }
+
+// The vanished members stay in the directory, and their dials time out.
+func TestClientsFindTheLastWorkingGateways(t *testing.T) {
+	const gatewayOnlyCount, workingCount, clientCount = 10, 2, 100
+	m := newTier(gatewayOnlyCount)
+	m.startClients(clientCount, voterConfig)
+	m.runFor(5 * time.Second)
+	for index := workingCount; index < gatewayOnlyCount; index++ {
+		m.dialFailureDelays[fmt.Sprint("g", index)] = modelConnectTimeout
+	}
+	m.visitConnections(func(pool *Pool, index int, address string) {
+		if m.dialFailureDelays[address] != 0 {
+			pool.HandleLoss(index, errModelFault, m.now)
+		}
+	})
+	m.runFor(90 * time.Second)
+	activeCounts, _ := m.countClients()
+	require.Equal(t, clientCount, activeCounts["g0"]+activeCounts["g1"], activeCounts)
+}
