@@ -212,7 +212,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
 		return now
 	}
-	c.lateness, c.overdueSince = c.getSendInterval(), cmp.Or(c.overdueSince, now)
+	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime {
 		if now >= c.stalledUntil {
@@ -314,8 +314,13 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	p.returnCredit(source, sent, response.GetError().GetCode(), now)
 	source.recordReply(response.GetError().GetCode(), now)
 	// The primary may have deferred a renewal, so its reply can show only that the link is faster.
-	if lateness := max(now-sent.sentAt-p.roundTrip.minimum-minProbeDelay, 0); lateness < source.lateness || !call.Request.GetRenewSessions().GetDeferrable() {
+	lateness := p.computeLateness(sent.sentAt, now)
+	if lateness < source.lateness || !call.Request.GetRenewSessions().GetDeferrable() {
 		source.lateness = lateness
+	}
+	source.lateReplyLatency = 0
+	if now-sent.sentAt > p.roundTrip.getBound() && !call.Request.GetRenewSessions().GetDeferrable() {
+		source.lateReplyLatency = min(now-sent.sentAt, maxProbeDelay)
 	}
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
 	if defect.IsEnabled(defect.PaceAfterLateReply) && (now-sent.sentAt > maxStallDelay || source.getSendInterval() > 0) {

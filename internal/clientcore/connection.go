@@ -51,8 +51,10 @@ type connection struct {
 	flushDeadline time.Duration
 	// unflushedTags are those of the copies that wait, whose send times are estimates.
 	unflushedTags []uint64
-	// lateness is how far the latest reply exceeded a prompt one. An overdue call sets it to the whole send interval.
+	// lateness is how far the latest reply exceeded a prompt one. An overdue call raises it.
 	lateness time.Duration
+	// lateReplyLatency is the latency of the latest reply if that was overdue, and otherwise 0.
+	lateReplyLatency time.Duration
 	// overdueSince is 0 unless a call has become overdue since the latest frame.
 	overdueSince time.Duration
 
@@ -65,6 +67,8 @@ type connection struct {
 	wasProbedSinceReply bool
 	// stalledUntil is 0 unless the connection has stalled recently, and since its last completed request.
 	stalledUntil time.Duration
+	// readsLeaveAt is when the open reads move, or 0 while they have no reason to.
+	readsLeaveAt time.Duration
 	// redialAt is 0 unless redialLoadBalancer is going to close the connection.
 	redialAt time.Duration
 	// mayHedgeAll is set if the budget allowed a hedge when the connection became silent or stopped serving.
@@ -112,14 +116,13 @@ func (c *connection) getPacedTime() time.Duration {
 
 // getFlushTime returns the earliest time at which buffered frames may leave.
 //
-// A link that fills suddenly cannot deliver the send interval. If a call is overdue and a later packet is unanswered too,
-// further frames therefore wait in any case, until one arrives or a probe is due.
+// A link that fills suddenly cannot deliver the send interval. An overdue call therefore allows one more packet, which
+// is usually a probe. Further frames wait in any case, until a frame arrives or a probe is due.
 func (c *connection) getFlushTime() time.Duration {
-	if c.overdueSince == 0 {
+	if c.overdueSince == 0 || c.flushedAt < c.overdueSince {
 		return c.getPacedTime()
 	}
-	delay := min(latenessFactor*(c.flushedAt-c.overdueSince), maxProbeDelay)
-	return max(c.getPacedTime(), min(c.flushedAt+delay, c.flushDeadline))
+	return max(c.getPacedTime(), min(c.flushedAt+maxProbeDelay, c.flushDeadline))
 }
 
 func (p *Pool) sendFrame(c *connection, request *wire.Request) {

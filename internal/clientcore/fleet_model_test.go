@@ -230,7 +230,7 @@ func (g *modelGateway) restartMachine() {
 func (g *modelGateway) controlSendInterval() {
 	intervalMs := max(g.credit.GetSendIntervalMs(), 12) - 12
 	if g.link.busyUntil-g.fleet.now > 80*time.Millisecond {
-		intervalMs = min(2*intervalMs+50, 2400)
+		intervalMs = min(max(intervalMs+112, 400), 2400)
 	}
 	g.credit = &wire.Credit{WindowBytes: g.credit.GetWindowBytes(), ReservedWindowBytes: g.credit.GetReservedWindowBytes(), SendIntervalMs: intervalMs}
 	g.fleet.schedule(100*time.Millisecond, g.controlSendInterval)

@@ -10,7 +10,7 @@ import (
 const (
 	// targetConnectionCount is one active and one standby connection.
 	targetConnectionCount = 2
-	// moveDelay is the mean delay before calls leave a gateway that still works, and before open reads follow them.
+	// moveDelay is the mean delay before open reads leave a failed gateway. They leave one that works after twice that.
 	moveDelay = 500 * time.Millisecond
 	// extraConnectionRetention is the mean time for which connections stay open when they are no longer needed.
 	// An overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
@@ -41,14 +41,11 @@ func (p *Pool) maintainConnections(now time.Duration) {
 		wakeTime = min(wakeTime, p.redialLoadBalancer(c, now))
 	}
 	wakeTime = min(wakeTime, p.advanceSurvey(now))
-	wakeTime = min(wakeTime, p.selectActive(now))
+	p.selectActive(now)
 	wakeTime = min(wakeTime, p.maintainPlacement(now))
 	wakeTime = min(wakeTime, p.dials.rebalanceAt, p.maybeDial(now), p.closeExtraConnections(now))
 	for _, c := range p.connections {
-		if p.shouldReadsLeave(c, now) {
-			p.scheduleMoves(c, now)
-		}
-		wakeTime = min(wakeTime, p.getTimeoutTime(c))
+		wakeTime = min(wakeTime, p.scheduleMoves(c, now), p.getTimeoutTime(c))
 		if now < c.stalledUntil {
 			wakeTime = min(wakeTime, c.stalledUntil)
 		} else if c.stalledUntil != 0 {
@@ -123,26 +120,17 @@ func (p *Pool) sortConnections(now time.Duration) {
 	})
 }
 
-// selectActive activates the best connection, or returns when it will.
-func (p *Pool) selectActive(now time.Duration) time.Duration {
+// selectActive activates the best connection.
+func (p *Pool) selectActive(now time.Duration) {
 	if len(p.connections) == 0 {
-		return Never
+		return
 	}
 	if p.home != nil && p.home.connection != nil && p.home.connection.status.GetIsPrimary() {
 		p.home = nil
 	}
 	p.sortConnections(now)
 	best := p.connections[0]
-	// The dial of a new connection has had its random delay.
-	if p.active != nil && p.active != best && p.active.getRank(now) <= rankAvoided && best.openedAt < now {
-		if p.switchAt == 0 {
-			p.switchAt = now + p.addJitter(moveDelay)
-		}
-		if now < p.switchAt {
-			return p.switchAt
-		}
-	}
-	if p.switchAt = 0; p.active != best {
+	if p.active != best {
 		if p.active != nil {
 			p.wakeCalls(p.active, now)
 		}
@@ -152,7 +140,6 @@ func (p *Pool) selectActive(now time.Duration) time.Duration {
 	if p.home == nil && best.getRank(now) == rankPreferred {
 		p.home = best.endpoint
 	}
-	return Never
 }
 
 // closeExtraConnections closes the idle connections beyond the best two, and returns when to try again. While

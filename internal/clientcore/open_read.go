@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// A move is delayed by at most this fraction of the read's age, because the caller of a recent read
 	// probably expects its answer soon.
 	moveAgeDivisor = 8
+	// A client that opens more than bulkReadCount watches delays its own probes.
+	bulkReadCount = 64
 )
 
 // openRead is the state of a WaitLock or Watch, which is open at Call.connection unless that is nil.
@@ -34,6 +37,7 @@ type openRead struct {
 	cursor      uint64
 	batches     []*wire.WatchBatch
 	queuedBytes int
+	hasResponse bool
 	// refusedBy is the latest connection whose gateway was at its limit of open reads, or nil.
 	refusedBy *connection
 }
@@ -113,7 +117,7 @@ func (p *Pool) handleReadResponse(call *Call, response *wire.Response, now time.
 		call.detachRead()
 		p.endCallWithReply(call, Rejected, response)
 	default:
-		call.errorCount, call.lastError = 0, nil
+		call.errorCount, call.lastError, read.hasResponse = 0, nil, true
 		read.cursor, read.batches = max(read.cursor, batch.GetCursor()), append(read.batches, batch)
 		if read.queuedBytes += batch.SizeVT() + batchOverheadBytes; read.queuedBytes > maxQueuedBatchBytes {
 			p.cancelRead(call)
@@ -150,13 +154,40 @@ func (p *Pool) shouldReadsLeave(c *connection, now time.Duration) bool {
 	return c != target && (targetRank <= rankAvoided || (targetRank <= rankStalled && c.getRank(now) > rankStalled))
 }
 
-// scheduleMoves sets the time at which each open read of c moves, unless it has one.
-func (p *Pool) scheduleMoves(c *connection, now time.Duration) {
+// scheduleMoves moves the open reads of c once they have had a reason to leave for a whole delay, so that a late probe
+// moves none. Only an awaited read leaves a failed gateway sooner. It returns when to check again.
+func (p *Pool) scheduleMoves(c *connection, now time.Duration) time.Duration {
+	if len(c.reads) == 0 || !p.shouldReadsLeave(c, now) {
+		c.readsLeaveAt = 0
+		return Never
+	}
+	hasFailed, meanDelay := c.getRank(now) > rankAvoided, moveDelay
+	if !hasFailed {
+		meanDelay *= 2
+	}
+	c.readsLeaveAt = min(cmp.Or(c.readsLeaveAt, Never), now+p.addPhase(meanDelay))
 	for _, call := range c.reads { // The order of timers does not depend on that of its insertions.
-		if call.wakeAt == Never {
-			p.timers.moveCall(call, p.getMoveTime(call, max(moveDelay, call.sentAt+minMoveInterval-now), now))
+		switch {
+		case call.wakeAt != Never:
+		case hasFailed && call.isAwaited(now):
+			p.timers.moveCall(call, p.getMoveTime(call, moveDelay, now))
+		case now < c.readsLeaveAt:
+		case call.openRead.request == call.Request:
+			p.timers.moveCall(call, now)
+		default:
+			p.timers.moveCall(call, max(now, call.sentAt+p.addPhase(minMoveInterval)))
 		}
 	}
+	if now < c.readsLeaveAt {
+		return c.readsLeaveAt
+	}
+	return Never
+}
+
+// isAwaited reports whether the caller of an open read probably expects its first response soon.
+func (c *Call) isAwaited(now time.Duration) bool {
+	isBulkWatch := c.Request.GetWatch() != nil && len(c.connection.reads) > bulkReadCount
+	return !c.openRead.hasResponse && !isBulkWatch && now-c.openRead.startedAt < moveAgeDivisor*moveDelay
 }
 
 func (p *Pool) getMoveTime(call *Call, meanDelay, now time.Duration) time.Duration {

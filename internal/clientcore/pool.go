@@ -60,9 +60,9 @@ type PoolConfig struct {
 // gets all new calls, as far as its credit allows, and the open reads follow it. A second is kept as a
 // standby, so that a failure costs no handshake before calls continue.
 //
-// Thousands of pools see the same fault at the same time. Only the calls in progress therefore react at
-// once. Everything else (dials, moves of open reads, leaving a new primary) follows after a random delay,
-// and only if its reason still holds. journal/client-pool.md has the scenario behind each rule.
+// Thousands of pools see the same fault at the same time. Only calls therefore react at once, because a
+// change of their connection costs no packet. Dials and moves of open reads follow after a random delay,
+// and only if their reason still holds. journal/client-pool.md has the scenario behind each rule.
 type Pool struct {
 	config PoolConfig
 	// slots holds every endpoint at its index. endpoints holds those that are known to be worth a dial:
@@ -74,9 +74,8 @@ type Pool struct {
 	survey    survey
 	// connections is ordered from the best to the worst.
 	connections []*connection
-	// active is nil only if connections is empty. It is replaced at switchAt, unless that is 0.
-	active   *connection
-	switchAt time.Duration
+	// active is nil only if connections is empty.
+	active *connection
 	// home, if not nil, is active whenever no other gateway is better. Clients thus return to a backup that
 	// was briefly unusable, and stay evenly distributed.
 	home *endpoint

@@ -36,9 +36,15 @@ func (e *roundTripEstimator) recordLatency(latency time.Duration) {
 	e.deviation += (difference.Abs() - e.deviation) / 4
 }
 
-// getProbeDelay returns how long c may be quiet after a request before it is probed.
+// computeLateness returns how far a reply at now exceeds a prompt one to a copy that left at sentAt.
+func (p *Pool) computeLateness(sentAt, now time.Duration) time.Duration {
+	return max(now-sentAt-p.roundTrip.minimum-minProbeDelay, 0)
+}
+
+// getProbeDelay returns how long c may be quiet after a request before it is probed. A reply that is no later
+// than the previous one causes no probe, and thus no hedge.
 func (p *Pool) getProbeDelay(c *connection) time.Duration {
-	return p.roundTrip.getBound() + c.getSendInterval()/4
+	return max(p.roundTrip.getBound(), 2*c.lateReplyLatency) + c.getSendInterval()/4
 }
 
 // getProbeTimeout returns how long a probe of c may take. Unlike a call, it does not involve the primary.
