@@ -83,6 +83,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [client-pacing](client-pacing.md): Clients infer a congested link from latency. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
 - [pacing-bulk-transfers](pacing-bulk-transfers.md): What that pacing cost one bulk client. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
 - [self-clocked-clients](self-clocked-clients.md): Clients pace themselves under a bound from the gateway.
+- [proportional-pacing](proportional-pacing.md): That bound grows with the overload, notifications share packets, and why a full link still costs a second.
 - [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.
 - [recovery-from-overload](recovery-from-overload.md): A cell with little spare CPU recovers its sessions.
 - [bursts-after-a-failover](bursts-after-a-failover.md): The packets that follow a failover.

@@ -48,7 +48,7 @@ func (b *backupCall) advance(g *Gateway) {
 			g.failOpenRead(b, denial)
 		} else if !b.isEnded {
 			for chunk := range slices.Chunk(data.Bytes(), backupChunkBytes) {
-				g.sendPart(&b.openState, b.newResponse(chunk, false))
+				g.send(b.newPart(b.newResponse(chunk, false)))
 			}
 			if isLast {
 				g.endOpenRead(b, b.newResponse(nil, true))

@@ -40,6 +40,7 @@ type Client struct {
 	sentStatus            *wire.GatewayStatus
 	sentCredit            *wire.Credit
 	connectionIndex       int
+	sharedProgressStep    int
 	isConnected, isClosed bool
 }
 
@@ -65,6 +66,8 @@ type Reply struct {
 	ChargedBytes int
 	// IsLast says that the call has ended, and IsCancelled that its client expects no further response.
 	IsLast, IsCancelled bool
+	// canWait marks a notification that should share the packet of the reply to an unanswered request.
+	canWait bool
 }
 
 // Call is one request of a client.
@@ -124,10 +127,11 @@ func (g *Gateway) startRequest(call *Call) {
 		g.sendError(call.Origin, refusal)
 		return
 	}
-	// The push of a much longer interval replaces the kernel's acknowledgement, if the reply is late.
-	if c.account.held[call.lane] > int(min(g.credit.WindowBytes, g.credit.ReservedWindowBytes)) || g.credit.SendIntervalMs > 2*c.sentCredit.GetSendIntervalMs() {
+	if c.account.held[call.lane] > int(min(g.credit.WindowBytes, g.credit.ReservedWindowBytes)) {
 		g.maybePushCredit(c)
 	}
+	g.maybeShareStatus(c)
+	g.maybeShareProgress(c)
 	if call.class == wire.ClassMutation {
 		c.account.mutationCount++
 		call.routed.IsBulk = c.account.mutationCount > bulkMutationCount

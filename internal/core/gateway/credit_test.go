@@ -70,6 +70,10 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	h.SetStatus(&wire.GatewayStatus{})
 	require.Zero(t, getIntervalAfter(time.Minute, ProbesPerPeriod, 3), "an outage and three dead clients")
 	require.Zero(t, getIntervalAfter(time.Minute, 3, 3), "only three dead clients")
+	halfLate := getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod/2)
+	require.InDelta(t, 700*time.Millisecond, halfLate, float64(sendIntervalStep), "half of the probes are late")
+	allLate := getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod)
+	require.InDelta(t, time.Second, allLate-halfLate, float64(sendIntervalStep), "all are late")
 	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod/2))
 	require.InEpsilon(t, maxSendInterval, getIntervalAfter(time.Minute, 1, 1), 0.05, "a link that lets few requests complete")
 	require.Greater(t, getIntervalAfter(5*time.Second, 0, 0), maxSendInterval/2, "an election, during which no reply is probed")
@@ -81,6 +85,9 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 
 	getIntervalAfter(2*ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
 	require.Zero(t, getIntervalAfter(1500*time.Millisecond, ProbesPerPeriod, 0), "one burst")
+
+	getIntervalAfter(5*ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
+	require.Zero(t, getIntervalAfter(5*time.Second, ProbesPerPeriod, 0), "half a second of overload")
 }
 
 func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {

@@ -82,7 +82,7 @@ func (g *Gateway) Advance(now time.Duration) {
 	if isNewPeriod {
 		g.removeIdleAccounts()
 		g.shares.removeIdlePrincipals()
-		g.stepEventCount = max(g.stepEventCount, progressStepEventCount) // A progress step is due.
+		g.stepEventBytes = max(g.stepEventBytes, progressStepBytes) // A progress step is due.
 	}
 	g.updateCredit(isNewPeriod)
 }
@@ -95,7 +95,7 @@ func (g *Gateway) Flush() {
 	g.startWaitingCalls()
 	g.trackOutage()
 	g.pushStatus()
-	g.requestProgress()
+	g.advanceProgressWheel()
 	g.advanceOpenReads()
 	g.maybeLoadHistory()
 }

@@ -14,14 +14,21 @@ const (
 	// ProbeTimeout exceeds a delayed TCP acknowledgement, together with twice the connection's shortest round trip.
 	ProbeTimeout = 80 * time.Millisecond
 
+	// notificationHold is below the 40 ms after which the kernel acknowledges a request in a packet of its own.
+	notificationHold = 30 * time.Millisecond
+
 	// minProbeCount is the smallest sample.
 	minProbeCount = ProbesPerPeriod / 4
 
 	// A link counts as full from its minLateSampleCount-th late sample. A shorter burst drains faster without pacing.
 	minLateSampleCount = 3
 
-	sendIntervalStep    = 50 * time.Millisecond
-	initialSendInterval = 400 * time.Millisecond
+	// In each period the interval falls by sendIntervalDecrease, and rises by sendIntervalIncrease times the share of
+	// late probes. It is published in multiples of sendIntervalStep.
+	sendIntervalDecrease = 12500 * time.Microsecond
+	sendIntervalIncrease = ProbePeriod + sendIntervalDecrease
+	sendIntervalStep     = 50 * time.Millisecond
+	initialSendInterval  = 400 * time.Millisecond
 	// maxSendInterval leaves one batch between two renewals of a default lease.
 	maxSendInterval = 2400 * time.Millisecond
 )
@@ -30,7 +37,8 @@ const (
 // process delays them, and the link counts as full only if many clients that have just sent a request are affected.
 type linkMonitor struct {
 	sendInterval, periodEnd time.Duration
-	probeCount, lateCount   int
+	// The current sample has probeCount probes from periodCount periods.
+	probeCount, lateCount, periodCount int
 	// lateSampleCount rises with each late sample and falls with each other one, until pacing starts.
 	lateSampleCount int
 }
@@ -47,25 +55,27 @@ func (g *Gateway) GetSendInterval() time.Duration { return g.link.sendInterval }
 
 // advance ends a period if it is due. The interval falls slowly even if no probe is late, because the pacing may be all
 // that keeps the queue short. It is only a bound: a client whose replies are prompt does not wait for it.
-// See journal/self-clocked-clients.md and journal/bug-known-1-takeover-behind-a-packet-limit.md.
+// See journal/proportional-pacing.md.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
 	}
 	m.periodEnd = now.Truncate(ProbePeriod) + ProbePeriod
-	m.sendInterval = max(m.sendInterval-sendIntervalStep/4, 0)
+	m.sendInterval = max(m.sendInterval-sendIntervalDecrease, 0)
+	m.periodCount++
 	hasSample := m.probeCount >= minProbeCount
 	if hasSample {
 		m.applySample()
 	}
 	// A full link yields few probes, so its samples span periods.
 	if hasSample || (m.sendInterval == 0 && m.lateSampleCount == 0) {
-		m.probeCount, m.lateCount = 0, 0
+		m.probeCount, m.lateCount, m.periodCount = 0, 0, 0
 	}
 	return true
 }
 
-// applySample doubles the interval while the link stays full. A sample is late if a quarter of its probes are.
+// applySample raises the interval in proportion to the late probes, if they are at least a quarter. The clients take
+// about a second to learn an interval and to drain the queue, so a faster rise only overshoots.
 func (m *linkMonitor) applySample() {
 	if 4*m.lateCount < m.probeCount || defect.IsEnabled(defect.OmitSendInterval) {
 		m.lateSampleCount = max(m.lateSampleCount-1, 0)
@@ -73,21 +83,15 @@ func (m *linkMonitor) applySample() {
 	}
 	m.lateSampleCount++
 	if m.lateSampleCount == minLateSampleCount || m.sendInterval > 0 {
-		m.sendInterval = min(max(2*m.sendInterval, initialSendInterval), maxSendInterval)
+		increase := sendIntervalIncrease * time.Duration(m.periodCount*m.lateCount) / time.Duration(m.probeCount)
+		m.sendInterval = min(max(m.sendInterval+increase, initialSendInterval), maxSendInterval)
 		m.lateSampleCount = 0
 	}
 }
 
-// getPublishedInterval rounds the interval up to one of a few values, because each change is a frame to every client.
+// getPublishedInterval rounds the interval, because each change is a frame to every active client.
 func (m *linkMonitor) getPublishedInterval() time.Duration {
-	if m.sendInterval == 0 {
-		return 0
-	}
-	published := maxSendInterval
-	for published/2 >= max(m.sendInterval, sendIntervalStep) {
-		published /= 2
-	}
-	return published
+	return m.sendInterval.Round(sendIntervalStep)
 }
 
 // ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client
@@ -120,8 +124,12 @@ func (b *ReplyBatch) AddRequest(call *Call) {
 // AddReply takes each reply that the driver will write.
 func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
 	response := reply.Response
-	if !b.isHolding {
-		b.isHolding, b.deadline = true, now+max(b.knownInterval, b.requestedHold)
+	hold := b.knownInterval
+	if reply.canWait {
+		hold = notificationHold
+	}
+	if deadline := now + max(hold, b.requestedHold); !b.isHolding || deadline < b.deadline {
+		b.isHolding, b.deadline = true, deadline
 	}
 	if response.Credit != nil {
 		b.knownInterval = time.Duration(response.Credit.SendIntervalMs) * time.Millisecond

@@ -84,9 +84,8 @@ func (g *Gateway) startOpenRead(origin Origin, request *wire.Request) {
 	}
 	g.principalReads[s.kind].addRead(c.Caller.GetPrincipal(), open)
 	g.startedCount++
-	s.Origin, s.bucketIndex = origin, uint8(g.startedCount%bucketCount)
-	bucket := &g.buckets[s.bucketIndex]
-	c.openReads[origin.Tag], s.indexInBucket, *bucket = open, len(*bucket), append(*bucket, open)
+	s.Origin, c.openReads[origin.Tag] = origin, open
+	g.addToBucket(open, uint8(g.startedCount%bucketCount))
 	g.schedule(open)
 }
 
@@ -185,9 +184,9 @@ func (g *Gateway) maybeBlockStream(open openRead, sizeBytes int) bool {
 	return true
 }
 
-// sendPart sends a response that is not the last of its call.
-func (g *Gateway) sendPart(s *openState, response *wire.Response) {
-	g.send(Reply{Origin: s.Origin, Response: response, ChargedBytes: s.Client.computeCharge(response, response.SizeVT())})
+// newPart returns a reply that is not the last of its call.
+func (s *openState) newPart(response *wire.Response) Reply {
+	return Reply{Origin: s.Origin, Response: response, ChargedBytes: s.Client.computeCharge(response, response.SizeVT())}
 }
 
 func (g *Gateway) cancelOpenRead(open openRead) { g.failOpenRead(open, cancelledError) }
@@ -205,7 +204,7 @@ func (g *Gateway) endOpenRead(open openRead, response *wire.Response) {
 	s.isEnded = true
 	open.remove(g)
 	delete(s.Client.openReads, s.Tag)
-	swapRemove(&g.buckets[s.bucketIndex], s.indexInBucket).getState().indexInBucket = s.indexInBucket
+	g.removeFromBucket(s)
 	g.maybeReleaseOpenRead(s)
 	g.send(Reply{Origin: s.Origin, Response: response, IsLast: true, IsCancelled: response.Error == cancelledError})
 }

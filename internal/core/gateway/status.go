@@ -15,8 +15,8 @@ const (
 	// The status changes during a failover, when the load peaks and the election needs the link. Its push to all
 	// connections is therefore spread over up to statusPushDuration, and the send interval.
 	statusPushDuration = 700 * time.Millisecond
-	// A new primary still serves its clients, and each of them moves when it gets the status. That push is therefore
-	// slower: a queue on the primary's link would delay the whole cell.
+	// A queue on the link of a new primary would delay the whole cell, so the push of a new role is slower. The active
+	// clients get the status sooner, with their next reply.
 	rolePushSlowdown = 4
 )
 
@@ -125,16 +125,37 @@ func (g *Gateway) pushStatus() {
 		spacing := min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
 		g.nextPushAt += spacing * time.Duration(g.pushSlowdown)
 		g.unpushedCount--
-		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) || g.hasOutdatedDirectory(c) {
+		if c := g.connections[g.unpushedCount]; g.hasOutdatedStatus(c) {
 			g.sendStatus(Origin{Client: c})
 		}
 	}
 }
 
+func (g *Gateway) hasOutdatedStatus(c *Client) bool {
+	return (c.sentStatus != g.status && !proto.Equal(c.sentStatus, g.status)) || g.hasOutdatedDirectory(c)
+}
+
+// maybeShareStatus follows a request of c. Whatever the client lacks then costs no packet: it leaves with the reply
+// or, if that is late, instead of the kernel's acknowledgement.
+func (g *Gateway) maybeShareStatus(c *Client) {
+	if !c.isConnected {
+		return
+	}
+	if g.hasOutdatedStatus(c) || g.credit.SendIntervalMs != c.sentCredit.GetSendIntervalMs() {
+		reply := g.takeStatus(Origin{Client: c})
+		reply.canWait = true
+		g.send(reply)
+	}
+	c.sentStatus = g.status // An equal status then needs no further comparison.
+}
+
 // sendStatus answers a Ping or, with tag 0, pushes the status and the credit.
-func (g *Gateway) sendStatus(origin Origin) {
+func (g *Gateway) sendStatus(origin Origin) { g.send(g.takeStatus(origin)) }
+
+// takeStatus returns the status, and records it as sent.
+func (g *Gateway) takeStatus(origin Origin) Reply {
 	origin.Client.sentStatus = g.status
 	response := &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: g.status}}
 	response.MemberDirectory = g.takeUnsentDirectory(origin.Client)
-	g.send(Reply{Origin: origin, Response: response})
+	return Reply{Origin: origin, Response: response}
 }

@@ -8,12 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	// One bucket of watches gets progress notifications after each ProbePeriod or step of events. The second keeps
-	// cursors within the retained history under any write rate.
-	progressStepEventCount = 1000
-	maxBatchBytes          = wire.MaxClientFrameBytes * 3 / 4
-)
+const maxBatchBytes = wire.MaxClientFrameBytes * 3 / 4
 
 const resumeAdvice = "read the current state and watch from its revision"
 
@@ -45,8 +40,7 @@ type watchTable struct {
 	idleWatches map[watch.Selector][]*watchCall
 	historyLoader
 	mirrorQueues map[mirrorKey][]*watchCall
-
-	progressStepCount, stepEventCount int
+	progressWheel
 }
 
 func newWatchTable() watchTable {
@@ -62,8 +56,8 @@ func newWatchCall(request *wire.Watch) *watchCall {
 
 func (g *Gateway) publishEvents(events []*wire.Event) {
 	g.history.Append(events, g.confirmedRevision)
-	g.stepEventCount += len(events)
 	for _, event := range events {
+		g.stepEventBytes += eventOverheadBytes + len(event.Path)
 		if event.IsLockEvent() {
 			g.notifyLockWaits(event)
 		}
@@ -93,19 +87,6 @@ func (g *Gateway) skipEvents() {
 		g.schedule(open)
 	})
 	g.history.Reset(g.confirmedRevision)
-}
-
-func (g *Gateway) requestProgress() {
-	for g.stepEventCount >= progressStepEventCount {
-		g.stepEventCount = max(g.stepEventCount-progressStepEventCount, 0)
-		g.progressStepCount++
-		for _, open := range g.buckets[g.progressStepCount%bucketCount] {
-			if w, isWatch := open.(*watchCall); isWatch && w.hasSentCursor {
-				w.isProgressDue = true
-				g.schedule(w)
-			}
-		}
-	}
 }
 
 // remove ends the idle state.
@@ -217,7 +198,9 @@ func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
 		g.failOpenRead(w, wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q may not watch %q", caller.Principal, w.selector.Path))
 	case !w.isEnded:
 		w.authorizedIndex = max(w.authorizedIndex, g.confirmedIndex)
+		reply := w.newPart(&wire.Response{Revision: batch.Cursor, Result: &wire.Response_Watch{Watch: batch}})
+		reply.canWait = w.isProgressDue && len(batch.Events) == 0 && !w.mirror.isEnabled
 		w.isProgressDue, w.mirror.revision = false, max(w.mirror.revision, batch.Cursor)
-		g.sendPart(&w.openState, &wire.Response{Revision: batch.Cursor, Result: &wire.Response_Watch{Watch: batch}})
+		g.send(reply)
 	}
 }

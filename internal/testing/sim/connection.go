@@ -112,6 +112,9 @@ func (c *connection) flush() {
 		s.schedule(&p.tasks, writeTime-s.now, c.flush)
 		return
 	}
+	if batch := responses[0].GetWatch(); len(responses) == 1 && batch != nil && len(batch.Events) == 0 {
+		s.countState(stateSentProgressAlone)
+	}
 	p.useCPUForClient(packetCost, func() {})
 	c.responses.write(c.unsentBytes, func() {
 		if c.receive(responses); chargedBytes > 0 {

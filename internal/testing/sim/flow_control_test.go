@@ -30,6 +30,8 @@ var flowScenarios = []flowScenario{
 	{"paused primaries", runPausesBehindAPacketLimit, []defect.Name{defect.OmitSendInterval}},
 	{"killed primaries", runKillsBehindAPacketLimit, nil},
 	{fullLinksScenario, runKillsOnFullLinks, nil},
+	{"stalled links", runStallOfAllLinks, nil},
+	{"steady fleet", runSteadyFleet, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"overload through gateways", runOverloadThroughGateways, nil},
 	{"large transactions", runLogOverload(largeTransactions, 0), nil},
@@ -56,14 +58,18 @@ func TestFlowControl(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			run := func(seed uint64, trace io.Writer) Result { return runScenario(seed, trace, scenario.run) }
+			highP99Count := 0
 			runSeeds(*flowSeedCount, run, func(seed uint64, result Result) bool {
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v", seed, result.Violation)
-				} else if scenario.name == fullLinksScenario {
-					knownissue.ExpectFailure(t, "known-4", result.Coverage[stateHighP99] == 0)
 				}
+				highP99Count += result.Coverage[stateHighP99]
 				return true
 			})
+			// Some seeds meet the p99, so one seed cannot show that the issue is fixed.
+			if scenario.name == fullLinksScenario && *flowSeedCount > 1 {
+				knownissue.ExpectFailure(t, "known-4", highP99Count == 0)
+			}
 		})
 	}
 }

@@ -32,6 +32,29 @@ func runKillsOnFullLinks(s *simulation) {
 	s.requireNever(stateJeopardy)
 }
 
+// The links carry the load only while replies are prompt, so without pacing they would stay full after the stall.
+func runStallOfAllLinks(s *simulation) {
+	s.startHealthyCell(newFleetSettings(60_000, 300))
+	f := s.startFleet(workerInterval)
+	f.measure(time.Second)
+	for _, h := range s.hosts {
+		h.link.packetsPerSecond, h.link.idleAt = 13_000, s.now+150*time.Millisecond
+	}
+	s.requireWithin(time.Second, f.measurePackets(3*time.Second), "the p99 after the stall")
+	s.requireWithin(maxP99UnderKills, f.measurePackets(time.Second), "the p99 3 s after the stall")
+}
+
+// Renewals cost a packet each. The progress of the watches must share the packets of the replies.
+func runSteadyFleet(s *simulation) {
+	s.startHealthyCell(newFleetSettings(60_000, 150))
+	f := s.startFleet(workerInterval)
+	f.measure(time.Second)
+	earlierCount := s.result.Coverage[stateSentProgressAlone]
+	f.measurePackets(6 * time.Second)
+	packetCount := s.result.Coverage[stateSentProgressAlone] - earlierCount
+	s.requireTrue(packetCount <= len(f.clients)/20, fmt.Sprintf("few packets hold only progress, not %d", packetCount))
+}
+
 // startFleetWithKills returns at the first of killCount kills of the primary.
 func (s *simulation) startFleetWithKills(packetsPerSecond int) *fleet {
 	chosen := newFleetSettings(packetsPerSecond, 600)

@@ -9,12 +9,13 @@ import (
 
 // These states count the causes of packets, beside requests and their replies.
 const (
-	stateProbed       = "probed a gateway"
-	stateHedged       = "hedged a request"
-	stateMovedRead    = "moved an open read"
-	stateConnected    = "completed a handshake"
-	statePushedStatus = "pushed a status"
-	stateAcknowledged = "sent a bare acknowledgement to a client"
+	stateProbed            = "probed a gateway"
+	stateHedged            = "hedged a request"
+	stateMovedRead         = "moved an open read"
+	stateConnected         = "completed a handshake"
+	statePushedStatus      = "pushed a status"
+	stateSentProgressAlone = "sent a packet with only the progress of a watch"
+	stateAcknowledged      = "sent a bare acknowledgement to a client"
 )
 
 // ObserveSend implements clientcore.Observer.

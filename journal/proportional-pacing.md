@@ -1,0 +1,66 @@
+# Pacing that grows with the overload, and fewer packets around it
+
+**Problem.** From 240 machines, two kills in twenty were followed by delays of 2.3 s. The send interval doubled in each 100 ms, so it
+reached its maximum of 2.4 s within 300 ms, before any client had learned of it.
+
+**Method.** The simulator ran 600 clients for 6,000 behind a packet limit, with four kills 3 s apart (*kills*), or with all links
+stopped for 150 ms (*stall*). *Pauses* is the scenario `paused primaries`, a lasting overload, in which a takeover must take at most 14 s.
+Each figure is from one to ten seeds. A collapse is chaotic, so differences below a fifth mean little.
+
+## How a link collapses
+
+Three links carry about 9,000 packets a second each. A queue of 10 ms makes replies late enough for probes, one of 25 ms makes the probes
+late and causes hedges, and from 35 ms the kernel acknowledges each request. One operation then costs four or five packets. The queue
+is full after 400 ms, and its drops stall consensus for about a second. A client sends once in 300 ms and learns only from a reply, so
+no controller can act within the first half second.
+
+## The controller
+
+| Rule for the interval | Stall: p99 (ms) | Pauses: takeover (s) |
+|---|---|---|
+| Before: 400 ms at the third late sample, then doubled | 2,240 | 12.1-12.7 |
+| None | The links stay full, and sessions enter jeopardy after kills | |
+| Plus 100 ms for each late sample, minus a tenth for each other | 510-670 | Over 14 in 4 of 4 seeds |
+| The same, minus 3% | | Over 14 in 3 of 4 |
+| Plus 160 ms, minus 25 ms | | 13.2-13.9, and over 14 in 1 of 4 |
+| Plus 50 ms times the late share, minus 12.5 ms | 655-740 | 12.3-13.3, and over 14 in 1 of 18 |
+| **Plus 100 ms times the late share, minus 12.5 ms** | 720-740 | 12.3-12.6 in 10 seeds |
+| No longer than the client's replies have been late | 1,980 | |
+
+The interval still falls slowly, because a link that refills costs far more than a bound that is too high. It now lasts in proportion
+to the overload: 5 s after half a second, instead of 19 s. A lower gain than 32 in the client raised the p99 of the pauses from 1.9 to 2.9 s.
+
+## Other changes
+
+| Change | Effect by itself |
+|---|---|
+| The progress of a watch shares the packet of a reply, and follows the bytes of events instead of their number | 168 packets of their own in 6 s from 150 clients became at most 7. The outgoing packets fall by about 5% |
+| A changed status shares the next reply, and calls leave a new primary at once. The random delay before that is gone | Kills at 12,000: the first second has a p99 of 35-38 ms instead of 460-500. The collapse came a second later |
+| A reply that is at most twice as late as the previous one causes no probe. After an overdue call, one more packet leaves until a frame arrives | An earlier version, with no probe at all after a late reply, cut the hedges of a collapse from 19,000 to 6,000 and its drops to a quarter. It would have delayed the detection of a silent gateway |
+| Open reads move only after their reason has lasted for the whole delay | 1,000 new watches stay through 20 late probes. The first one moved them before |
+
+## Not kept
+
+| Attempt | Result |
+|---|---|
+| The primary serves all or 60% of its clients | Kills at 11,000 never recovered, against after 6 s. The primary's own packets leave it little room, and each kill then costs handshakes and moves |
+| The gateway holds late replies while its queue exceeds 8 ms, which it cannot measure | Kills at 12,000: 1,140-1,320 ms against 1,520-1,580 |
+| No hedges at all | 1,170-1,380 ms in the same runs |
+| The first probe after 40 or 60 ms | Six of eight runs still collapsed |
+| A hedge replaces the probe of its own connection | A tenth fewer probes, but two silent gateways took 700 ms to leave instead of under 600 |
+| A standby that was lost with the primary is replaced after 8 s instead of 2 | The collapse moved from the second kill to the fourth |
+| Pacing counted from the last reply instead of the last request | 2,200 ms against 1,740 |
+
+## On real processes
+
+`rookline` ran with eight kills and 50,000 files, on twelve cores of a machine with a load average of 50-90. The generator's lag was
+30-580 ms at p99, so these runs show little more than that the code works. All passed, with no session in jeopardy.
+
+| Packets a second | p99 before (ms) | After |
+|---|---|---|
+| 12,500 | 2,241; 2,439; 2,294 | 1,859, with a rise of 50 ms |
+| 13,000 | 2,300 | 1,904, with a rise of 50 ms |
+| 14,000 | 2,255 | 1,779 |
+| No limit | 100 | 89 |
+
+**Limit.** A link that collapses still costs over a second. Only headroom gives a p99 of 100 ms.
