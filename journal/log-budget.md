@@ -52,6 +52,8 @@ What each step answered:
 - **The base latency.** Backups outside the majority keep the link full after the log has drained. Samples from such moments raised the base latency from 20 to 76 ms, and the budget with it.
 - **Relayed large writes.** A 1 MB entry makes a voter lag, and each change of that state resent the voter's writes through the other path. Large writes are now relayed only by a stale voter.
   With eight learners, that and the shorter wait before a refusal gave 750 kB/s. No run isolates them.
+- **Uploads.** Renewals still waited behind large writes on the way to the primary. Those now use the transport's lane for the log, which is free in that direction.
+  In five seeds of *large* through six gateways, the slowest release fell from 2.8-3.9 s to 2.2-2.6 s, and the rate from 2,500-2,850 to 2,400-2,700 kB/s.
 
 Other bottlenecks, before and after:
 

@@ -17,7 +17,7 @@ const (
 	LaneControl Lane = iota
 	// LaneGateway is for forwarded requests and their replies.
 	LaneGateway
-	// LaneLog is for log replication. It shares the send window equally with LaneGateway.
+	// LaneLog is for log replication and large writes. It shares the send window equally with LaneGateway.
 	LaneLog
 	// LaneCatchUp is LaneLog for entries that have committed. It keeps their order, and narrows the send window.
 	LaneCatchUp

@@ -17,6 +17,8 @@ func ChooseLane(message *peerwire.PeerMessage) Lane {
 		return LaneCatchUp
 	case isAppend, message.LogPage != nil:
 		return LaneLog
+	case message.CommandRange.GetIsLarge():
+		return LaneLog // Commands travel against the log, so that lane is free, and renewals pass large writes.
 	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil || message.Traffic != nil:
 		return LaneGateway
 	default:
