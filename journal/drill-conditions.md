@@ -25,7 +25,7 @@ The median read of one replica, with `delayzones z1 z1 10`, took 21.3 ms with nf
 **The first shaper caused a collapse by itself.** It had one goroutine that read packets and one sender for each destination. On a machine with a load average of 56 and
 a limit of 1,000,000 packets a second, which no member reached, the reference load had a p99 of 2,290 ms, and one replica retransmitted 1,183 packets a second without a drop.
 The goroutines waited for cores, and TCP took that for loss. With one thread of high priority that sends an undelayed packet at once, the same run had 253 ms and no saturated link.
-The load average was then 40, and the two runs are the only comparison. One thread bounds what a machine can send through a shaper; that bound was not measured.
+The load average was then 40, so the comparison is rough. One thread bounds what a machine can send through a shaper; that bound was not measured.
 
 ## Disks
 
