@@ -91,7 +91,7 @@ func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 		status.Members = append(status.Members, &wire.MemberStatus{
 			Name: listed.Name, Zone: listed.Zone, GatewayOnly: true, Parent: listed.Parent, LagMs: listed.LagMs,
 			PeerAddress: listed.PeerAddress, ClientAddress: listed.ClientAddress, HttpAddress: listed.HttpAddress,
-			Reachable: isReachable, CaughtUp: isReachable && listed.IsReady,
+			Reachable: isReachable, CaughtUp: isReachable && listed.IsReady, IsSelfRegistered: true,
 		})
 	}
 }

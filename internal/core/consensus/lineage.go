@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/generation"
@@ -62,6 +63,20 @@ func decodeRestoredConfiguration(stored StoredState) *peerwire.Configuration {
 // getMaxGeneration returns the highest generation that this replica has evidence of.
 func (n *Node) getMaxGeneration() uint64 { return max(n.storedGeneration, n.Genesis().GetGeneration()) }
 
+// unverifiedGeneration is the highest that a running gateway with a gateway certificate reports. A false report could
+// use up all generations, so only an operator may act on it.
+type unverifiedGeneration struct {
+	gatewayName string
+	generation  uint64
+	expiresAt   time.Duration
+}
+
+func (n *Node) recordUnverifiedGeneration(gatewayName string, reported uint64) {
+	if reported >= n.unverified.generation || n.now >= n.unverified.expiresAt {
+		n.unverified = unverifiedGeneration{gatewayName, reported, n.now + memberReportLifetime}
+	}
+}
+
 // chooseGeneration sets the generation and the floor of genesis. It considers every peer that has sent a status, which
 // includes the surviving members of an earlier cell.
 func (n *Node) chooseGeneration(genesis, request *peerwire.Genesis) *wire.Error {
@@ -80,6 +95,12 @@ func (n *Node) chooseGeneration(genesis, request *peerwire.Genesis) *wire.Error 
 	genesis.Generation, genesis.Floor, err = generation.Choose(proposal)
 	if err != nil {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "%v", err)
+	}
+	if reported := n.unverified; proposal.IsRestored && !proposal.IsCopy && n.now < reported.expiresAt &&
+		genesis.Generation <= reported.generation {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"gateway %s belongs to a cell of generation %d, which could outrank this one; restore again with "+
+				"--after-generation %[2]d, or stop that gateway if it is wrong", reported.gatewayName, reported.generation)
 	}
 	if genesis.Generation > 0 && genesis.StateFormat < wire.StateFormat6 {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION,

@@ -127,6 +127,7 @@ type Node struct {
 	bootstrapChecksum uint64
 	replacesMember    bool
 	storedGeneration  uint64
+	unverified        unverifiedGeneration
 	stopReason        error
 	// permitsSubscribers says that the cell has adopted state format 6.
 	permitsSubscribers bool

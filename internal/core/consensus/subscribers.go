@@ -108,6 +108,7 @@ func (n *Node) maybeBecomeSubscriber() {
 func (n *Node) ReportSubscription(name string, subscription *peerwire.Subscription) {
 	if n.rejoin.IsUninitialized() {
 		n.storedGeneration = max(n.storedGeneration, subscription.Generation)
+		n.recordUnverifiedGeneration(name, subscription.UnverifiedGeneration)
 		if subscription.IsMember {
 			n.recordExistingCell(name)
 		}

@@ -47,6 +47,7 @@ func (f Filter) SelectPermitted(message *peerwire.PeerMessage) *peerwire.PeerMes
 	case message.Subscription != nil && !message.IsForParent:
 		permitted.Subscription = message.Subscription
 		// Those would decide whether, and with which generation, the voters form a cell.
+		permitted.Subscription.UnverifiedGeneration = message.Subscription.Generation
 		permitted.Subscription.IsMember, permitted.Subscription.Generation = false, 0
 	case !message.IsForParent:
 		return nil

@@ -27,6 +27,8 @@ type Member struct {
 type Subscription struct {
 	Parent string `json:"parent"`
 	LagMs  uint32 `json:"lag_ms"`
+	// IsSelfRegistered is false for a gateway that an operator has added to the membership.
+	IsSelfRegistered bool `json:"-"`
 }
 
 // MemberProgress is what only the primary knows about a member.
@@ -104,7 +106,7 @@ func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 		converted.Role = "gateway"
 	}
 	if member.GetParent() != "" {
-		converted.Subscription = &Subscription{Parent: member.GetParent(), LagMs: member.GetLagMs()}
+		converted.Subscription = &Subscription{member.GetParent(), member.GetLagMs(), member.GetIsSelfRegistered()}
 	}
 	converted.Answers = member.GetAnswers()
 	converted.LostData = member.GetLostData()

@@ -162,7 +162,7 @@ func (r *Report) addMemberProblems(members []apijson.Member, answers []Endpoint)
 	for _, member := range members {
 		state, own := getProgressState(member), findAnswer(answers, member.Name)
 		switch {
-		case member.Subscription != nil: // It needs no operator, whether it is loading its state or has vanished.
+		case member.Subscription != nil && member.IsSelfRegistered: // It needs no operator, even if it has vanished.
 		case member.NewPeerAddress != "" && state == memberUnreachable:
 			r.addProblem(rankWrongAddress, "replica %s has moved from %s to %s; run 'lockcell member replace %[1]s %[3]s'",
 				member.Name, member.PeerAddress, member.NewPeerAddress)

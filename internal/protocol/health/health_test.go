@@ -43,3 +43,14 @@ func TestCellIsNotHealthyWithoutTheStatusOfItsPrimary(t *testing.T) {
 	require.Equal(t, StateDegraded, report.State)
 	require.Contains(t, report.NextStep, "were not checked")
 }
+
+func TestStoppedGatewayDegradesTheCellUnlessItHasRegisteredItself(t *testing.T) {
+	for isSelfRegistered, expected := range map[bool]string{true: StateHealthy, false: StateDegraded} {
+		primary := newStatus("r1", wire.RolePrimary)
+		primary.Members = append(primary.Members, apijson.Member{
+			Name: "g1", GatewayOnly: true, MemberProgress: &apijson.MemberProgress{},
+			Subscription: &apijson.Subscription{Parent: "r2", IsSelfRegistered: isSelfRegistered},
+		})
+		require.Equal(t, expected, DiagnoseFromReplica(*primary, primary).State)
+	}
+}

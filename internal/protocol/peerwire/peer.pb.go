@@ -615,10 +615,12 @@ type Subscription struct {
 	// That of the subscriber's TreeDirectory.
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
 	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
-	Generation    uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
-	IsMember      bool   `protobuf:"varint,21,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	IsMember   bool   `protobuf:"varint,21,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	// The receiver has moved generation here, because the subscriber has a gateway certificate.
+	UnverifiedGeneration uint64 `protobuf:"varint,22,opt,name=unverified_generation,json=unverifiedGeneration,proto3" json:"unverified_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -726,6 +728,13 @@ func (x *Subscription) GetIsMember() bool {
 		return x.IsMember
 	}
 	return false
+}
+
+func (x *Subscription) GetUnverifiedGeneration() uint64 {
+	if x != nil {
+		return x.UnverifiedGeneration
+	}
+	return 0
 }
 
 // ParentStatus is a parent's heartbeat.
@@ -3474,7 +3483,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xaf\x03\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xe4\x03\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3488,7 +3497,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\tis_member\x18\x15 \x01(\bR\bisMember\"\xa3\x05\n" +
+	"\tis_member\x18\x15 \x01(\bR\bisMember\x123\n" +
+	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xa3\x05\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +

@@ -526,6 +526,13 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnverifiedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsMember {
 		i--
 		if m.IsMember {
@@ -3171,6 +3178,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.IsMember {
 		n += 3
 	}
+	if m.UnverifiedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5559,6 +5569,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMember = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedGeneration", wireType)
+			}
+			m.UnverifiedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12844,6 +12873,25 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMember = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedGeneration", wireType)
+			}
+			m.UnverifiedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

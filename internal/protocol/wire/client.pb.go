@@ -9231,9 +9231,11 @@ type MemberStatus struct {
 	// The member sends from this other peer address, and receives nothing at peer_address.
 	NewPeerAddress string `protobuf:"bytes,81,opt,name=new_peer_address,json=newPeerAddress,proto3" json:"new_peer_address,omitempty"`
 	Zone           string `protobuf:"bytes,90,opt,name=zone,proto3" json:"zone,omitempty"`
-	// Set for a gateway that subscribes to the log, from its latest registration. reachable is then always true.
+	// Set for a gateway that subscribes to the log, from its latest registration.
 	Parent string `protobuf:"bytes,91,opt,name=parent,proto3" json:"parent,omitempty"`
 	LagMs  uint32 `protobuf:"varint,92,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The gateway is not in the membership, and joins and leaves without an operator. Any member sets reachable for it.
+	IsSelfRegistered bool `protobuf:"varint,93,opt,name=is_self_registered,json=isSelfRegistered,proto3" json:"is_self_registered,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -9354,6 +9356,13 @@ func (x *MemberStatus) GetLagMs() uint32 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetIsSelfRegistered() bool {
+	if x != nil {
+		return x.IsSelfRegistered
+	}
+	return false
 }
 
 func (x *MemberStatus) GetReachable() bool {
@@ -10262,7 +10271,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xc8\x03\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xf6\x03\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
@@ -10275,7 +10284,8 @@ const file_client_proto_rawDesc = "" +
 	"\x10new_peer_address\x18Q \x01(\tR\x0enewPeerAddress\x12\x12\n" +
 	"\x04zone\x18Z \x01(\tR\x04zone\x12\x16\n" +
 	"\x06parent\x18[ \x01(\tR\x06parent\x12\x15\n" +
-	"\x06lag_ms\x18\\ \x01(\rR\x05lagMs\x12\x1c\n" +
+	"\x06lag_ms\x18\\ \x01(\rR\x05lagMs\x12,\n" +
+	"\x12is_self_registered\x18] \x01(\bR\x10isSelfRegistered\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +
