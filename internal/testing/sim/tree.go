@@ -51,11 +51,27 @@ func (h *host) findParent() *host {
 	return nil
 }
 
-// checkGatewayRecovery is checkRecovery for a gateway. That can be ready and still need a snapshot, during which it
-// refuses requests. It also stores a new configuration only with the first entry after it has learned of it.
+// checkGatewayRecovery is checkRecovery for a gateway.
 func (s *simulation) checkGatewayRecovery(h *host) {
-	var write, read *operation
 	isRemoved := func() bool { return !slices.Contains(s.listServingHosts(), h) }
+	s.waitUntilGatewayIsCurrent(h, isRemoved)
+	if isRemoved() {
+		return
+	}
+	write, read := s.sendOnce(h, s.newPutRequest(filePaths[0])), s.sendOnce(h, newGetRequest(filePaths[0]))
+	s.waitUntil("a gateway that has caught up serves the first copy of a request", func() bool {
+		return isRemoved() || write.outcome == clientcore.Succeeded && read.response.GetRevision() != 0
+	})
+	s.waitUntilGatewayIsCurrent(h, isRemoved)
+	if !isRemoved() {
+		s.log.checkDigest(h.getEngine())
+	}
+}
+
+// waitUntilGatewayIsCurrent repeats its requests. A gateway can be ready and still need a snapshot, during which it
+// refuses them. It also stores a new configuration only with the first entry after it has learned of it.
+func (s *simulation) waitUntilGatewayIsCurrent(h *host, isRemoved func() bool) {
+	var write, read *operation
 	s.waitUntil("every gateway serves requests and applies the whole log", func() bool {
 		if isRemoved() {
 			return true
@@ -71,9 +87,6 @@ func (s *simulation) checkGatewayRecovery(h *host) {
 		write, read = s.sendOnce(h, s.newPutRequest(filePaths[0])), s.sendOnce(h, newGetRequest(filePaths[0]))
 		return false
 	})
-	if !isRemoved() {
-		s.log.checkDigest(h.getEngine())
-	}
 }
 
 func (s *simulation) countReadyRegistrations() (count int) {
