@@ -10,8 +10,13 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// HandshakeTimeout bounds the dials of a client that has not reached its cell yet.
-const HandshakeTimeout = 15 * time.Second
+const (
+	// HandshakeTimeout bounds a dial, unless the other kernel then still acknowledges its packets.
+	HandshakeTimeout = 15 * time.Second
+	// QueuedHandshakeTimeout bounds the other dials, which would lose their position in the queue of a busy listener.
+	// It covers the two leases in which a fleet reconnects after an outage.
+	QueuedHandshakeTimeout = 2 * wire.DefaultSessionLease
+)
 
 // RejectionError is a dial error that the same credentials and protocol version would repeat.
 type RejectionError struct{ Reply *wire.Error }

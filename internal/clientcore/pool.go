@@ -19,7 +19,7 @@ var (
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
 // dial or connection, so its index identifies both. The indexes after those of PoolConfig.Endpoints are for learned addresses.
 type Host interface {
-	// Dial is answered by one HandleHello or HandleDialError within HandshakeTimeout.
+	// Dial is answered by one HandleHello or HandleDialError within QueuedHandshakeTimeout.
 	Dial(index int, address string)
 	// Send appends request to the connection's buffer.
 	Send(index int, request *wire.Request)

@@ -18,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/nonblocking"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/tcpsocket"
+	"github.com/rookline/lockcell/internal/network/tcpstate"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -85,13 +86,22 @@ func (r *recordSink) Write(data []byte) (int, error) {
 
 // connect dials address, and completes the TLS handshake and the exchange of hellos. onConnected gets the plain connection.
 func (d *Driver) connect(ctx context.Context, address string, onConnected func(net.Conn)) (*socket, *wire.ServerHello, error) {
-	ctx, cancel := context.WithTimeout(ctx, clientcore.HandshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, clientcore.QueuedHandshakeTimeout)
 	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	checkTime := time.Now().Add(clientcore.HandshakeTimeout)
 	plain, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, nil, clientcore.UnreachableError{Err: err}
 	}
 	onConnected(plain)
+	checkTimer := time.AfterFunc(time.Until(checkTime), func() {
+		if !tcpstate.Read(plain).IsAcknowledged {
+			abort(context.DeadlineExceeded)
+		}
+	})
+	defer checkTimer.Stop()
 	var reloadProblem string
 	if d.config.GetReloadProblem != nil {
 		reloadProblem = d.config.GetReloadProblem()
@@ -113,7 +123,7 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 		err = localuser.CheckServer(plain)
 	}
 	if !stopClosing() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		s.close()

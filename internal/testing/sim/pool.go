@@ -80,7 +80,12 @@ func (p *clientPool) Dial(index int, address string) {
 		finishDial(s.network.drawDelay(), nil, clientcore.UnreachableError{Err: errConnectionReset})
 		return
 	}
-	finishDial(clientcore.HandshakeTimeout, nil, errTimeout)
+	s.schedule(&c.tasks, clientcore.HandshakeTimeout, func() {
+		if p.sockets[index] == dialed && !p.IsAcknowledged(index) {
+			p.finishDial(index, dialed, nil, errTimeout)
+		}
+	})
+	finishDial(clientcore.QueuedHandshakeTimeout, nil, errTimeout)
 	accepted := &connection{Client: gateway.Client{Caller: c.caller}, process: target}
 	accepted.Owner, accepted.receive = accepted, func(responses []*wire.Response) {
 		dialed.received, dialed.isReset = append(dialed.received, responses...), responses == nil
