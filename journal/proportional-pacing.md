@@ -64,3 +64,25 @@ to the overload: 5 s after half a second, instead of 19 s. A lower gain than 32 
 | No limit | 100 | 89 |
 
 **Limit.** A link that collapses still costs over a second. Only headroom gives a p99 of 100 ms.
+
+## Two links instead of three
+
+Seeds of `killed primaries` collapsed at 17,000 packets a second, with or without these changes. A kill had interrupted the broadcast of an
+entry, so the voter without clients was one entry behind, and a third voter was elected. Its clients stayed on their standbys, and two links then
+carried all clients for good. Several real runs show the same: their voters sent, for example, 7.7, 7.6, 1.4, 4.7 and 4.5 MB/s.
+
+A primary with at least 128 connections now names a voter that had under a quarter as many at the election, and its clients move there.
+The scenario `election of a busy voter` forces that election. `killed primaries` failed in two of seven seeds before, and in none of eight after.
+
+Not built: a transfer of the role to the idle voter, which would move no client but add an election, and a random choice by each client, which
+would add 1,500 handshakes to the first kill and move only a third of the clients.
+
+## Handshakes in a long queue
+
+In `restart with little CPU and TLS`, one seed in sixteen left two of 500 sessions unsafe after 24 s. Their dials had timed out after 15 s, near the
+head of a listener's queue. A dial that the other kernel still acknowledges now waits for 24 s. With that timeout, all sessions were safe after 22 s in 12 of 12 seeds.
+
+| Not kept | Result |
+|---|---|
+| 24 s for every dial | `TestSessionSurvivesAPowerLossDuringItsHandshakes` fails |
+| No further dial while three of five voters have accepted one | The queues were a sixth shorter, but four of seven seeds failed. It was tried only with the timeout of 15 s |

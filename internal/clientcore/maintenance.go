@@ -126,7 +126,7 @@ func (p *Pool) selectActive(now time.Duration) {
 		return
 	}
 	if p.home != nil && p.home.connection != nil && p.home.connection.status.GetIsPrimary() {
-		p.home = nil
+		p.home = p.findIdleVoter(p.home.connection)
 	}
 	p.sortConnections(now)
 	best := p.connections[0]
@@ -140,6 +140,17 @@ func (p *Pool) selectActive(now time.Duration) {
 	if p.home == nil && best.getRank(now) == rankPreferred {
 		p.home = best.endpoint
 	}
+}
+
+// findIdleVoter returns the endpoint to which primary directs its clients, or nil. If they stayed on their standbys,
+// repeated failovers would leave all clients on two of five voters.
+func (p *Pool) findIdleVoter(primary *connection) *endpoint {
+	name := primary.status.GetIdleVoter()
+	index := slices.IndexFunc(p.endpoints, func(e *endpoint) bool { return e.memberName == name })
+	if name == "" || index < 0 {
+		return nil
+	}
+	return p.endpoints[index]
 }
 
 // closeExtraConnections closes the idle connections beyond the best two, and returns when to try again. While

@@ -14,6 +14,7 @@ const maxReplicationDelay = 2 * time.Second
 
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
+	idleVoter string
 	lease     masterLease
 	followers map[uint64]*follower
 	rejoins   map[string]rejoinRequest
@@ -98,6 +99,7 @@ func (n *Node) updateRole(isLeader bool) {
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
 		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
+		idleVoter: n.findIdleVoter(),
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()

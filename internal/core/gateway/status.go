@@ -89,7 +89,7 @@ func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 
 func isOnlyRoleChanged(previous, next *wire.GatewayStatus) bool {
 	previous = proto.CloneOf(previous)
-	previous.IsPrimary = next.IsPrimary
+	previous.IsPrimary, previous.IdleVoter = next.IsPrimary, next.IdleVoter
 	return proto.Equal(previous, next)
 }
 

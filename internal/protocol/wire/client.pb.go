@@ -1172,7 +1172,9 @@ type GatewayStatus struct {
 	// before format 5 records only such IDs.
 	AliasIds []uint64 `protobuf:"fixed64,8,rep,packed,name=alias_ids,json=aliasIds,proto3" json:"alias_ids,omitempty"`
 	// The cell IDs and alias IDs of the cells from whose data this one was restored, directly or not.
-	AncestorIds   []uint64 `protobuf:"fixed64,9,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	AncestorIds []uint64 `protobuf:"fixed64,9,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// On a primary that had many clients at its election, a voter that had few. Those clients should move to it.
+	IdleVoter     string `protobuf:"bytes,10,opt,name=idle_voter,json=idleVoter,proto3" json:"idle_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1270,13 @@ func (x *GatewayStatus) GetAncestorIds() []uint64 {
 		return x.AncestorIds
 	}
 	return nil
+}
+
+func (x *GatewayStatus) GetIdleVoter() string {
+	if x != nil {
+		return x.IdleVoter
+	}
+	return ""
 }
 
 type Request struct {
@@ -9492,7 +9501,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
-	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\x83\x02\n" +
+	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xa2\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -9503,7 +9512,10 @@ const file_client_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05stale\x18\a \x01(\bR\x05stale\x12\x1b\n" +
 	"\talias_ids\x18\b \x03(\x06R\baliasIds\x12!\n" +
-	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xce\x17\n" +
+	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\x12\x1d\n" +
+	"\n" +
+	"idle_voter\x18\n" +
+	" \x01(\tR\tidleVoter\"\xce\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +

@@ -30,6 +30,7 @@ var flowScenarios = []flowScenario{
 	{"paused primaries", runPausesBehindAPacketLimit, []defect.Name{defect.OmitSendInterval}},
 	{"killed primaries", runKillsBehindAPacketLimit, nil},
 	{fullLinksScenario, runKillsOnFullLinks, nil},
+	{"election of a busy voter", runElectionOfABusyVoter, nil},
 	{"stalled links", runStallOfAllLinks, nil},
 	{"steady fleet", runSteadyFleet, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},

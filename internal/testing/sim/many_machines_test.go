@@ -32,6 +32,32 @@ func runKillsOnFullLinks(s *simulation) {
 	s.requireNever(stateJeopardy)
 }
 
+// The restarted primary has no clients, but lacks the latest entry at the next kill, so a voter with clients is elected.
+func runElectionOfABusyVoter(s *simulation) {
+	s.startHealthyCell(newFleetSettings(60_000, 150))
+	f := s.startFleet(workerInterval)
+	restartPrimary := func() *host {
+		primary := s.findPrimary()
+		primary.kill()
+		s.schedule(nil, time.Second, primary.start)
+		return primary
+	}
+	idle := restartPrimary()
+	f.measure(2 * killInterval)
+	s.schedule(nil, 15*time.Millisecond, s.dropMessages(isAnyMessage, s.findPrimary(), idle))
+	s.runFor(15 * time.Millisecond)
+	restartPrimary()
+	f.measure(killInterval)
+	s.requireTrue(s.findPrimary() != idle, "the voter without clients has lost the election")
+	clientCount := 0
+	for _, c := range f.clients {
+		if c.pool.ActiveAddress() == idle.name {
+			clientCount++
+		}
+	}
+	s.requireTrue(5*clientCount >= len(f.clients), fmt.Sprintf("a fifth of the clients use %s, not %d", idle, clientCount))
+}
+
 // The links carry the load only while replies are prompt, so without pacing they would stay full after the stall.
 func runStallOfAllLinks(s *simulation) {
 	s.startHealthyCell(newFleetSettings(60_000, 300))

@@ -163,7 +163,7 @@ func (p *process) startEngine() {
 	p.engine = e
 	p.prepareMachine(e.machine)
 	p.post(node.Attach{Replica: e.replica, Machine: e.machine})
-	if e.core != nil && len(p.simulation.gateways) > 0 {
+	if e.core != nil && (len(p.simulation.gateways) > 0 || p.simulation.clientWeight > 1) {
 		p.host.setMemberDirectory()
 	}
 }
