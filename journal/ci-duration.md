@@ -67,6 +67,14 @@ With 8 cores or fewer, one test package of real time runs for every two cores, a
 took 29 minutes from an empty build cache. The other two took 49 minutes, as the sum of their steps in two runs. That leaves 12 minutes of a limit of 90.
 Two packages at once shortened `test` from 835 to 586 s in one passing run. That is not the default, because one run says little about rare failures.
 
+## The first whole run
+
+On 32 cores, in a new clone with the dependencies already compiled, the three stages took 178, 84 and 250 s, or 8.5 minutes. That run failed twice:
+
+- `TestWorkloadReachesEveryFeatureOfTheModel` reached no grant during a lock-delay. Six seeds reach it 2 to 41 times, so any change of timing could make the one seed miss it.
+  The workload now continues until it has reached every feature, for at most ten times as long.
+- The race detector found that the nftables library numbers sets with an unguarded global counter. The drill now gives its sets their IDs.
+
 ## Failures during this work
 
 | Test | Cause |

@@ -105,8 +105,10 @@ func (i *interceptor) openResources(linkName string) (err error) {
 		Name: "egress", Table: table, Device: linkName,
 		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookEgress, Priority: nftables.ChainPriorityFilter,
 	})
-	i.ports = &nftables.Set{Name: "ports", Table: table, KeyType: nftables.TypeInetService}
-	i.destinations = &nftables.Set{Name: "destinations", Table: table, KeyType: nftables.TypeIPAddr}
+	// For a set without an ID, the library increments a global counter without a lock.
+	const portsID, destinationsID = 1, 2
+	i.ports = &nftables.Set{ID: portsID, Name: "ports", Table: table, KeyType: nftables.TypeInetService}
+	i.destinations = &nftables.Set{ID: destinationsID, Name: "destinations", Table: table, KeyType: nftables.TypeIPAddr}
 	return errors.Join(
 		unix.SetsockoptInt(i.socket, unix.SOL_SOCKET, unix.SO_MARK, releasedMark),
 		netlink.LinkSetTxQLen(tunnel, tunnelQueueLength), netlink.LinkSetUp(tunnel),
