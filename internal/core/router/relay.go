@@ -7,19 +7,31 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
-// that gateway bound their number.
+// relayKey identifies a call of another gateway.
+type relayKey struct {
+	peer                string
+	gatewayNonce, token uint64
+}
+
+// receiveRelayRequest executes another gateway's requests as if its own clients had sent them. That gateway resends
+// them after each change of its route or its lag, so its windows bound the mutations only if the copies are dropped.
 func (r *Router) receiveRelayRequest(peer string, message *peerwire.PeerMessage) {
 	batch := message.RelayRequest
 	for _, command := range batch.Commands {
+		key := relayKey{peer, batch.GatewayNonce, command.Token}
 		done := func(response *wire.Response) {
+			delete(r.pendingRelays, key)
 			reply := &peerwire.RelayReply{GatewayNonce: batch.GatewayNonce, Token: command.Token, Response: response}
 			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply, IsForChild: message.IsForParent})
 		}
 		if request := command.Request.GetAdminister(); request != nil && r.target.Primary == r.name {
 			r.effects.Administer(request, done)
-		} else {
-			r.Submit(&Call{Request: command.Request, Caller: command.Caller, Done: done, relayingPeer: peer})
+		} else if !r.pendingRelays[key] {
+			call := &Call{Request: command.Request, Caller: command.Caller, Done: done, relayingPeer: peer}
+			if !isRead(call) { // A read can time out without a response.
+				r.pendingRelays[key] = true
+			}
+			r.Submit(call)
 		}
 	}
 }

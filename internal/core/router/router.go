@@ -110,6 +110,8 @@ type Router struct {
 	view View
 	// target is the last view with a primary, to which the pending requests were sent.
 	target View
+	// pendingRelays holds the unanswered mutations that other gateways have relayed.
+	pendingRelays map[relayKey]bool
 	// routedSince is when the primary or the term last changed.
 	routedSince time.Duration
 	// routeEpoch changes whenever the children's commands may have been lost. It starts at a random value.
@@ -122,7 +124,7 @@ type Router struct {
 // New returns the router of the replica called name. nonce is random, and not 0.
 func New(name string, nonce uint64, effects Effects) *Router {
 	return &Router{
-		name: name, nonce: nonce, effects: effects, routeEpoch: nonce,
+		name: name, nonce: nonce, effects: effects, routeEpoch: nonce, pendingRelays: map[relayKey]bool{},
 		forwarder: forwarder{callByToken: map[uint64]*Call{}},
 	}
 }
