@@ -64,6 +64,21 @@ Other bottlenecks, before and after:
 | Twice what the appliers can do, voters alone | 106; 190 | 5,844; 3,403 | 3,773; 631 |
 | Syncs of 100 ms, voters alone | 12,700; 12,891 | 180; 181 | 348; 348 |
 
+## Real processes
+
+The machine had a load average of 50 to 100 on 32 cores. Each figure is one run, so only large differences mean anything.
+
+| Load | Before | After |
+|---|---|---|
+| *Large* for 45 s through eight learners | 9 transactions; small writes stopped for 44 s; six of six locks lost | 27 transactions; 2.5 s; no lock lost; one election |
+| *Large* on voters alone | | 135 transactions of a possible 140; 1.4 s; no lock lost |
+| *Large* through eight gateways | | 92 transactions; 1.0 s; no lock lost. Before large writes had their own lane: 86; 5.5 s |
+| `rookline` with `gateways=6 workers=600 load=5 fault=none` on 24 Mbit/s | With learners: three elections, nearly every session in jeopardy | No election, jeopardy or failed operation; p99 21 s |
+| `rookline` with `files=50000 faults=6`, alternating: p99 | 85 and 54 ms | 78 and 44 ms |
+| `large-writes` with `duration=8000`: the bystanders' p99; large writes a second | 815 ms; 136 | 311 ms; 147 |
+
+The first four rows precede the last changes of the rule for a late log, except for the 92 transactions. A first version, on three cores beside other tests, had six elections in the first row.
+
 ## What did not work
 
 | Attempt | Result |
@@ -73,10 +88,15 @@ Other bottlenecks, before and after:
 | A silence timeout of three times a parent's longest recent gap | *Large* through six gateways fell from 2,800 to 2,050 kB/s |
 | Timeouts for parents that grow with the backoff | 1,700-2,700 kB/s against 1,800-2,350, in three seeds with eight gateways in one zone |
 | No large write while most gateways report that they lag | 2,000-2,150 kB/s in the same runs |
+| The applier spreads its writes over the duration of the previous flush, and does not stop at a full buffer | The bystanders' p99 in `large-writes` was 435 ms against 311, in one run each |
 | The applied index of a majority returns the budget | Not built. Two stalled appliers of three would stop all writes. Credit still follows the majority |
 
 ## What remains
 
 The budget sees the primary's link, the disks and the appliers, but not the links of the tree. With 24 gateways on links of 100 Mbit/s, *large* still collapses, to 400 kB/s with
 sessions in jeopardy. The parents' links fill, their statuses are lost, and the children leave the relays for a few backups and upload their writes again.
+With eight gateways, about 1,100 transactions failed at once or timed out, and at least one writer completed none.
 Eight learners reach half of their limit in *small*, and their latency had not recovered after 2 s.
+
+`large-writes` misses its 50 ms. The primary sent 84 MB/s to each backup for about 40 MB/s of completed writes. Copies through a second gateway, which the primary
+cannot recognize, are the likely cause. The slowest 1% of the locks spent 324 of their 388 ms in the load generator, so that run does not show whether flushes and cleaning matter.
