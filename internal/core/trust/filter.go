@@ -61,8 +61,13 @@ func (f Filter) SelectPermitted(message *peerwire.PeerMessage) *peerwire.PeerMes
 		if batch.UnmarshalVTUnsafe(message.CommandBatch) != nil {
 			return nil
 		}
-		permitted.CommandBatch = wire.AppendMessage(nil, f.filterBatch(batch, false))
+		batch = f.filterBatch(batch, false)
+		permitted.CommandBatch = wire.AppendMessage(nil, batch)
 		permitted.CommandsDeferrable = message.CommandsDeferrable
+		if commands := message.CommandRange; commands != nil && len(batch.Commands) > 0 {
+			commands.GatewayNonce |= RestrictedNonceBit // The primary drops later commands with this nonce and range.
+			permitted.CommandRange = commands
+		}
 	}
 	return permitted
 }

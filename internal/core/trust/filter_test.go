@@ -127,6 +127,19 @@ func TestBatchCannotClaimAnotherKindOfMember(t *testing.T) {
 	require.Nil(t, newFilter(nil).SelectPermitted(message), "a truncated batch")
 }
 
+func TestBatchStaysWithinTheBudgetAndCannotClaimTheRangeOfAnotherKindOfMember(t *testing.T) {
+	write := &logwire.Command{Token: 9, Caller: &logwire.Caller{Principal: "worker"}, Request: newPut("/file", nil)}
+	batch := &logwire.CommandBatch{GatewayNonce: 7, Commands: []*logwire.Command{write}}
+	message := &peerwire.PeerMessage{
+		IsForParent: true, CommandBatch: wire.AppendMessage(nil, batch),
+		CommandRange: &peerwire.CommandRange{GatewayNonce: 7, IsLarge: true, LastToken: 9},
+	}
+	commands := newFilter(nil).SelectPermitted(message).CommandRange
+	require.True(t, commands.GetIsLarge())
+	require.Equal(t, uint64(9), commands.GetLastToken())
+	require.Equal(t, uint64(7|trust.RestrictedNonceBit), commands.GetGatewayNonce())
+}
+
 func BenchmarkFilter(b *testing.B) {
 	const commandCount = 100
 	batch := &logwire.CommandBatch{GatewayNonce: restrictedNonce}
