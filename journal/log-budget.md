@@ -98,5 +98,17 @@ sessions in jeopardy. The parents' links fill, their statuses are lost, and the 
 With eight gateways, about 1,100 transactions failed at once or timed out, and at least one writer completed none.
 Eight learners reach half of their limit in *small*, and their latency had not recovered after 2 s.
 
-`large-writes` misses its 50 ms. The primary sent 84 MB/s to each backup for about 40 MB/s of completed writes. Copies through a second gateway, which the primary
-cannot recognize, are the likely cause. The slowest 1% of the locks spent 324 of their 388 ms in the load generator, so that run does not show whether flushes and cleaning matter.
+## Hedges of large writes
+
+In `large-writes`, the primary sent 84 MB/s to each backup for about 40 MB/s of completed writes. A large write waits for its turn, so the Go client hedged it through a second
+gateway, and the primary cannot recognize that copy. The client now only probes the gateway of a late large write. These are two alternating runs each, with `duration=8000`, five voters on one disk
+and twelve cores of a busy machine:
+
+| | Large writes a second: alone; beside the bystanders | The primary's MB/s | The bystanders' p99, ms |
+|---|---|---|---|
+| With hedges | 142 and 233; 162 and 189 | 319 and 438 | 806 and 563 |
+| Without | 272 and 263; 261 and 272 | 346 and 344 | 238 and 231 |
+| Without, unless a smaller call is late too (final; one run) | 240; 267 | | 259 |
+
+The drill still misses its 50 ms. The generator's own lag was 61-64 ms at p99, and the slowest 1% of the locks spent 124 of 277 and 299 of 348 ms in the client.
+The rest was the quorum and, in one run, 125 ms of apply. Cleaning still runs inside the flush, and a refused write is uploaded again.

@@ -214,6 +214,9 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	}
 	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
+	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {
+		return p.watchLargeWrite(c, now)
+	}
 	if now >= stallTime {
 		if now >= c.stalledUntil {
 			c.stalledUntil, p.maintainAt = now+stallPenalty, now
@@ -233,6 +236,19 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 		p.sendProbe(c, now)
 	}
 	return stallTime
+}
+
+// watchLargeWrite probes c while a large write is late there, and returns when to check again. Such a write waits for
+// its turn in the log, which a second copy would use too. Only a smaller call shows that the gateway has stalled.
+func (p *Pool) watchLargeWrite(c *connection, now time.Duration) time.Duration {
+	delay := p.getStallDelay(c)
+	if now < c.receivedAt+delay {
+		return c.receivedAt + delay
+	}
+	if c.probeDeadline == 0 {
+		p.sendProbe(c, now)
+	}
+	return now + delay
 }
 
 func (p *Pool) getCallStallDelay(call *Call) time.Duration {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// largeRequestBytes is the size from which a request belongs to laneLarge.
-	largeRequestBytes = 16 << 10
+	largeRequestBytes = wire.LargeWriteBytes
 	// commandOverheadBytes is added to each request's size, so that a window also bounds their number.
 	commandOverheadBytes = 256
 	// maxBatchBytes ends a batch, which is the unit in which the primary spends its budget.

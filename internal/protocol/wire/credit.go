@@ -25,6 +25,12 @@ func (r *Request) ComputeCost() (lane Lane, costBytes int) {
 	return operation.Lane, r.SizeVT() + RequestOverheadBytes
 }
 
+// LargeWriteBytes is the size from which a transaction waits for its turn in the log, behind smaller ones.
+const LargeWriteBytes = 16 << 10
+
+// IsLargeWrite reports whether r is a transaction of at least LargeWriteBytes.
+func (r *Request) IsLargeWrite() bool { return r.GetTransaction().SizeVT() >= LargeWriteBytes }
+
 // Allows reports whether a request of costBytes may join unanswered requests that hold heldBytes of lane.
 // A nil Credit, as from a gateway that sends none, allows every request.
 func (c *Credit) Allows(lane Lane, heldBytes, costBytes int) bool {
