@@ -86,3 +86,13 @@ head of a listener's queue. A dial that the other kernel still acknowledges now 
 |---|---|
 | 24 s for every dial | `TestSessionSurvivesAPowerLossDuringItsHandshakes` fails |
 | No further dial while three of five voters have accepted one | The queues were a sixth shorter, but four of seven seeds failed. It was tried only with the timeout of 15 s |
+
+## Open
+
+- **One dial scheduler with at most three sockets.** A cap alone would be worse than today. A client that keeps its sockets pays one handshake for
+  each member in an outage. With a cap it must close one socket to try the next member, which costs up to two handshakes a second for as long as the outage
+  lasts. Trying only voters needs three dials in half a lease, but sends the whole fleet to the voters, so they must limit their clients first.
+- **Renewals and standby probes** still have packets of their own: 0.07 and 0.03 in each direction for an operation. A renewal shares packets only if the client delays it and
+  the gateway delays its reply, which takes up to a second from the lease's margin. Rarer probes also need rarer TCP keepalives at both ends.
+- **`TCP_QUICKACK=0` after a late reply** would spare the next request's acknowledgement. In the simulator, without pacing, probes or hedges, it cut the p99 after a stall from
+  640-870 to 240-280 ms. With pacing, the takeovers of the pauses were no faster. It was not tried on real sockets.
