@@ -53,15 +53,18 @@ to the overload: 5 s after half a second, instead of 19 s. A lower gain than 32 
 
 ## On real processes
 
-`rookline` ran with eight kills and 50,000 files, on twelve cores of a machine with a load average of 50-90. The generator's lag was
-30-580 ms at p99, so these runs show little more than that the code works. All passed, with no session in jeopardy.
+`rookline` ran with eight kills and 50,000 files, on twelve cores of a machine with a load average of 24-90. The generator's lag was
+29-580 ms at p99, so these runs show little more than that the code works. All passed, with no session in jeopardy.
 
 | Packets a second | p99 before (ms) | After |
 |---|---|---|
-| 12,500 | 2,241; 2,439; 2,294 | 1,859, with a rise of 50 ms |
+| 12,500 | 2,241; 2,439; 2,294; 2,396 | 2,193; 2,128; and 1,859 with a rise of 50 ms |
 | 13,000 | 2,300 | 1,904, with a rise of 50 ms |
-| 14,000 | 2,255 | 1,779 |
+| 14,000 | 2,255; 2,384 | 1,779; 1,379 |
 | No limit | 100 | 89 |
+
+The three serving voters sent about 12,300 packets a second on average, so a limit of 12,500 is a lasting overload there. Their clients explain
+about 8,500 of those packets. The others were not counted by kind.
 
 **Limit.** A link that collapses still costs over a second. Only headroom gives a p99 of 100 ms.
 
@@ -73,6 +76,11 @@ carried all clients for good. Several real runs show the same: their voters sent
 
 A primary with at least 128 connections now names a voter that had under a quarter as many at the election, and its clients move there.
 The scenario `election of a busy voter` forces that election. `killed primaries` failed in two of seven seeds before, and in none of eight after.
+
+On real processes, 15% packet loss on the idle voter's links forced that election in two of three runs. In one, the idle voter then sent 4,173 packets
+a second, against 4,519 and 4,708 on the other two. In the other it sent 2,316, like the 1,947 and 2,249 of two runs without the change. The primary decides
+once, at its election, so it probably lacked that voter's status. Deciding from the first heartbeat replies would cover that, but must exclude a draining voter.
+Forty kills without a packet limit or loss never elected a third voter.
 
 Not built: a transfer of the role to the idle voter, which would move no client but add an election, and a random choice by each client, which
 would add 1,500 handshakes to the first kill and move only a third of the clients.
