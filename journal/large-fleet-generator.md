@@ -41,7 +41,8 @@ such hand-offs. The runner now starts a process for every 64 clients, up to one 
 **The monitor thread** sleeps while a process is idle. The first `syscall.Syscall` wakes it, and it then polls every 20 µs to see whether that call blocks.
 The calls in question never block: `read` and `write` on nonblocking sockets, the scheduler's `timerfd`, and
 `clock_gettime`, which `golang.org/x/sys/unix` announces as blocking. They now use `RawSyscall`, and still wait in the runtime's poller. They were changed together,
-because any one of them wakes the thread. The Go client and `clock.Now` have this change too, so it also helps applications.
+because any one of them wakes the thread. The Go client and `clock.Now` have this change too, so it also helps applications. In `BenchmarkOperations`
+with one goroutine, a `Get` took 114, 147 and 126 µs of the client's CPU before, and 82, 106 and 85 µs after. A `Put` took 202, 270 and 247 against 177, 187 and 232.
 
 The cost is that the monitor thread, which also preempts goroutines, sleeps until the next timer or the application's next system call. The timer of a
 lease renewal is such a timer, so renewals are not delayed.
@@ -51,7 +52,36 @@ Each operation uses another worker, whose connection, TLS state and stacks are n
 would be cheaper, but its delay would be part of every measured latency.
 
 **Memory** is a third live heap, a fifth goroutine stacks, and otherwise garbage. The live heap has no large part: TLS buffers, three contexts for each
-session, and maps. A lower `GOGC` would cut the garbage, at the price of more collections.
+session, and maps.
+
+## The wrong guess: one thread is free
+
+The first runs showed a higher generator lag with one thread, which we blamed on the busy machine. With the workers at real-time priority it remained.
+A collection of 1,000 workers' heap takes about 100 ms of CPU, and two thirds of that were assists: every goroutine that allocates meanwhile must first scan
+a part of the heap, on the only thread. That delay counts as latency of the cell. An unused allocation (a *ballast*) makes collections rare.
+The runs below alternated, with 750 workers and 2,560 operations a second in each process, and lasted 21 s.
+
+| Version | Generator lag at p99 (ms) | Memory for each worker (kB) |
+|---|---|---|
+| `65b3af6` | 3.8, 1.7 | 182-188 |
+| One thread | 2.9, 7.6, 11.0, 14.8, 6.4, 2.2 | 163-171 |
+| With a ballast of 32 MiB | 1.8, 7.2 | 197-203 |
+| 64 MiB | 4.0, 4.0, 0.8, 2.4 | 235-238 |
+| **128 MiB (chosen)** | 0.7, 0.4, 0.8, 0.9, 0.5, 0.4 | 298-302 |
+
+In the two rounds with both, `65b3af6` took 282 and 292 µs for each operation, and the chosen version 146 and 128.
+
+**So the generator needs more memory than before, not less:** about 160 kB for each worker, and up to 128 MiB for each process. Lag decides whether a run counts,
+and memory does not: 100,000 workers have more than ten times their need on machines with 4 GiB for each core. `GOGC=400` would have the same effect, but would also
+multiply the heap of the 150,000 operations that a process holds during a collapse.
+
+## On many machines
+
+On the machines of [the baseline runs](baseline-at-scale.md), whose kernels also run a tunnel, ten 8-core generators sent 205,000 operations a second with 22.5 cores,
+or 110 µs each. Sixteen ran 75,000 workers at 77,000 operations a second with 22.3 cores, and 100,000 at 101,000 with 21.5.
+
+The limit there is the link, not the CPU. With 6,250 workers on each machine, one to three of the sixteen dropped up to 35,000 packets a second when the load began.
+With 4,700 the worst one averaged 62. **Give a machine at most 4,500 workers, and look at `drops_per_second` of each worker machine.**
 
 ## What would have stopped the large fleet
 
