@@ -81,7 +81,8 @@ On the machines of [the baseline runs](baseline-at-scale.md), whose kernels also
 or 110 µs each. Sixteen ran 75,000 workers at 77,000 operations a second with 22.3 cores, and 100,000 at 101,000 with 21.5.
 
 The limit there is the link, not the CPU. With 6,250 workers on each machine, one to three of the sixteen dropped up to 35,000 packets a second when the load began.
-With 4,700 the worst one averaged 62. **Give a machine at most 4,500 workers, and look at `drops_per_second` of each worker machine.**
+Its clients then retry and dial, which keeps the link full. With 4,700 workers that spoiled one run of two, and 4-core machines failed with 3,600. The two runs with 3,100 were not affected.
+**Give such a machine at most 3,000 workers, and look at `drops_per_second` of each worker machine.** We have no valid run of 100,000 workers yet, and none that combines them with 10,000,000 files.
 
 ## What would have stopped the large fleet
 
