@@ -54,7 +54,8 @@ func (c *Core) followStatus(status *peerwire.ParentStatus) {
 	if status.Configuration != nil {
 		c.receiveConfiguration(status.Configuration, status.Confirmed.GetIndex())
 	}
-	if status.Directory != nil {
+	// A parent without a primary may be a removed voter, whose directory names relays that are no longer candidates.
+	if status.Directory != nil && (status.Primary != "" || c.log.Directory() == nil) {
 		c.receiveDirectory(status.Directory)
 	}
 	c.checkHistory(status)
