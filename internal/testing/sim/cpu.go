@@ -19,15 +19,18 @@ type cpu struct {
 	idleAt, usedTime time.Duration
 }
 
-// useCPU calls run when p has spent cost on it. Without a CPU limit, that is at once.
+// useCPU calls run when p has spent cost on it. Without a CPU limit, that is at once, unless work from the time of
+// a limit still waits: the frames of a connection must stay in order.
 func (p *process) useCPU(cost time.Duration, run func()) {
 	s, processor := p.simulation, &p.host.cpu
 	processor.usedTime += cost
-	if processor.coreCount == 0 {
+	var duration time.Duration
+	if processor.coreCount > 0 {
+		duration = time.Duration(float64(cost) / processor.coreCount)
+	} else if processor.idleAt == 0 || processor.idleAt < s.now {
 		run()
 		return
 	}
-	duration := time.Duration(float64(cost) / processor.coreCount)
 	s.schedule(&p.tasks, 0, func() {
 		processor.idleAt = max(processor.idleAt, s.now) + duration
 		s.schedule(&p.tasks, processor.idleAt-s.now, run)
