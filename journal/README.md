@@ -193,6 +193,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 [outcomes](outcomes.md) has the result for each listed limit, eased test and lead of `3a6293b`, and [leads-elections-and-counters](leads-elections-and-counters.md) that of later leads.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
+- [damaged-primary: a damaged and a diverged voter pass the role between them](bug-damaged-primary.md)
 - [auditor-1: `lockcell rm` was refused on exhausted disks because of its own key](bug-auditor-1-rm-refused-on-exhausted-disks.md)
 - [auditor-8: full disks refused cordons, pins, costs and disabling](bug-auditor-8-full-disks-refuse-administration.md)
 - [balancers-1: clients left a healthy cell for an unrelated one behind their load balancer](bug-balancers-1-unrelated-cell-with-the-same-addresses.md)

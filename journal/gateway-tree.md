@@ -95,6 +95,8 @@ Random seeds with gateways found these bugs in the first version. Each left a ga
 - A child took the configuration of a removed voter, and so forgot the current ones. It now ignores an older membership.
 - A child contacted only two candidates, and judged each against the other. If both were removed or cut off, it never asked a third. Two of 5,000 seeds
   found that, and so did a partition of real processes. A child whose parent has had no primary for the silence timeout now contacts all candidates.
+- A child took the directory of a removed voter, chose a relay from it, got the current directory from that relay, and so lost its parent and returned. It now
+  takes no directory from a parent without a primary.
 
 Without the route epoch, a command that is lost above the parent waits 2.5 s for the lane's timeout instead of about 10 ms. Eight
 deliberate defects cover the safety rules and the delays, and the simulation catches each.
