@@ -75,6 +75,9 @@ On 32 cores, in a new clone with the dependencies already compiled, the three st
   The workload now continues until it has reached every feature, for at most ten times as long.
 - The race detector found that the nftables library numbers sets with an unguarded global counter. The drill now gives its sets their IDs.
 
+The second run took 8 minutes, and found a real data race: a subscriber's loop asked the stored log for its size while the log writer reset it.
+The subscriber now counts those bytes itself.
+
 ## Failures during this work
 
 | Test | Cause |

@@ -21,7 +21,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/topology"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
-	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
 // Effects receives the I/O that a Core requests. No method may block or call back into the Core.
@@ -86,7 +85,7 @@ type Core struct {
 	parent       topology.Parent
 	stream       stream
 	log          *logstream.Log
-	storedLog    raftlog.Log
+	spool        spool
 	load         snapshotLoad
 
 	delivery delivery

@@ -37,17 +37,13 @@ func Open(
 	if err != nil {
 		return nil, nil, err
 	}
-	nonce, maxDelay := consensus.NewRandomID(
-		options.Random,
-	), maxDelayHeartbeats*logstream.GetHeartbeatInterval(
-		options.Timing,
-	)
+	nonce := consensus.NewRandomID(options.Random)
+	maxDelay := maxDelayHeartbeats * logstream.GetHeartbeatInterval(options.Timing)
 	c := &Core{
 		options: options, effects: effects, identity: identity, now: getTime(),
-		parents:   topology.Selector{SilenceTimeout: max(options.Timing.SilenceTimeout, maxDelay), MaxDelay: maxDelay},
-		stream:    stream{nonce: nonce, id: nonce},
-		log:       logstream.NewLog(disk.Log(), last, effects.ReadLog),
-		storedLog: disk.Log(),
+		parents: topology.Selector{SilenceTimeout: max(options.Timing.SilenceTimeout, maxDelay), MaxDelay: maxDelay},
+		stream:  stream{nonce: nonce, id: nonce},
+		log:     logstream.NewLog(disk.Log(), last, effects.ReadLog),
 	}
 	c.resetState(position)
 	c.receiveConfiguration(&peerwire.StreamConfiguration{Index: position.Index, Encoded: position.Metadata}, 0)

@@ -95,6 +95,7 @@ func (c *Core) receivePage(page *peerwire.LogPage) {
 // restartLog drops the log, and continues it after last.
 func (c *Core) restartLog(last logposition.Position) {
 	c.stream.restartCount++
+	c.spool = spool{}
 	c.stream.restart()
 	c.log.Restart(last)
 	c.effects.WriteLog(LogWrite{RestartAfter: &last, restartCount: c.stream.restartCount})
@@ -105,7 +106,9 @@ func (c *Core) FinishWrite(writes []LogWrite) {
 	for _, write := range writes {
 		if write.restartCount == c.stream.restartCount {
 			c.log.SetStoredIndex(write.getLastIndex())
-			c.stream.unacknowledgedBytes += logstream.MeasureEntries(write.Entries...)
+			sizeBytes := logstream.MeasureEntries(write.Entries...)
+			c.stream.unacknowledgedBytes += sizeBytes
+			c.spool.add(write.getLastIndex(), uint64(sizeBytes))
 		}
 	}
 }
@@ -117,6 +120,7 @@ func (c *Core) sendSubscriptions() {
 	if !isDue {
 		return
 	}
+	c.spool.removeUpTo(c.applied.Position().Index)
 	s.sequence++
 	s.nextSubscriptionAt, s.unacknowledgedBytes, s.contacts = c.now+logstream.SubscriptionInterval, 0, s.contacts[:0]
 	_, configurationChecksum := c.log.Configuration()
@@ -128,7 +132,7 @@ func (c *Core) sendSubscriptions() {
 		}
 		if name == c.parent.Name && !c.isExcluded() {
 			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
-			if c.storedLog.SizeBytesAfter(c.applied.Position().Index) <= c.options.MaxSpoolBytes {
+			if c.spool.sizeBytes <= c.options.MaxSpoolBytes {
 				subscription.StoredIndex = c.log.StoredIndex()
 			}
 			subscription.ConnectionCount = s.load.ConnectionCount
