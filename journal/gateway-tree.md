@@ -52,7 +52,8 @@ result. A subscriber stores the latest one with the first entry that it applies 
 **A registration is replicated state, and its lease runs on the lease clock.** The alternative was soft state that the parents report to the
 primary. Each failover would then have lost or renewed it, and a gateway that had vanished could have stayed listed for as long as the kills went on.
 A renewal is one small command in 4 s, and gets no result: the gateway sees its effect in the directory. If two processes have one name,
-the later one keeps it. In the first version each replaced the other four times a second.
+the later one keeps it. In the first version each replaced the other four times a second. A parent also answered only on the connection of the latest
+sender, so one could starve the other. It now answers on both, and each process takes only the messages with its nonce.
 
 **Only a backlog of connections at over half of the gateways slows the lease clock.** In the first version one gateway's backlog did. A gateway that was
 stopped for 1.5 s again and again then delayed the expiry of a 12 s session to 29 s, although its clients had other members to use.

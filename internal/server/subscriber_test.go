@@ -171,6 +171,11 @@ func TestLaterOfTwoGatewaysWithOneNameStaysRegistered(t *testing.T) {
 		}
 		for range 20 {
 			require.Equal(t, later.PeerAddress, listGateways(t, cell.Replicas[0])[0].PeerAddress)
+			for _, gateway := range cell.Gateways {
+				status, err := gateway.GetStatus(celltest.NewContext(t))
+				require.NoError(t, err)
+				require.True(t, status.Ready, status.Problem)
+			}
 			time.Sleep(310 * time.Millisecond)
 		}
 		require.Contains(t, earlier.ReadLog(), "has the same --name")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -124,7 +125,9 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 }
 
 func (c *connection) handleMessage(message []byte) error {
-	c.link.mesh.senderByName[c.peer.name] = c.link
+	if senders := c.link.mesh.sendersByName; !slices.Contains(senders[c.peer.name], c.link) {
+		senders[c.peer.name] = append(senders[c.peer.name], c.link)
+	}
 	return c.link.mesh.config.Handler.HandleMessage(c.peer.name, c.peer.isRestricted, message)
 }
 

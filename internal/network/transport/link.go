@@ -135,8 +135,11 @@ func (l *link) runTick(mayRetryDial bool) {
 	if !l.isKnown() {
 		l.cancelDials()
 		delete(l.mesh.linkByEndpoint, l.endpoint)
-		if l.mesh.senderByName[l.name] == l {
-			delete(l.mesh.senderByName, l.name)
+		senders := slices.DeleteFunc(l.mesh.sendersByName[l.name], func(sender *link) bool { return sender == l })
+		if len(senders) == 0 {
+			delete(l.mesh.sendersByName, l.name)
+		} else {
+			l.mesh.sendersByName[l.name] = senders
 		}
 		if l.mesh.linkByName[l.name] == nil {
 			l.mesh.sentBytes.counterByPeer.Delete(l.name)

@@ -97,10 +97,10 @@ type Mesh struct {
 	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
 	linkByName     map[string]*link
 	linkByEndpoint map[endpoint]*link
-	// senderByName holds the link on which the latest message from each name has arrived.
-	senderByName map[string]*link
-	nextTickAt   time.Time
-	failedDials  mailbox.Mailbox[*dial]
+	// sendersByName holds the links on which messages from each name have arrived.
+	sendersByName map[string][]*link
+	nextTickAt    time.Time
+	failedDials   mailbox.Mailbox[*dial]
 
 	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
 	processIDByEndpoint sync.Map
@@ -125,7 +125,8 @@ func NewMesh(config MeshConfig) *Mesh {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
-		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{}, senderByName: map[string]*link{},
+		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
+		sendersByName: map[string][]*link{},
 		hello: &peerwire.PeerHello{
 			PeerAddress: config.Address, ProcessId: rand.Uint64() | 1, ExcludesEarlierReleases: true,
 		},
@@ -174,10 +175,15 @@ func (m *Mesh) Send(peer string, lane Lane, message wire.Message) {
 	m.enqueue(m.linkByName[peer], peer, lane, message)
 }
 
-// Reply is Send on the link that the latest message from peer has used. The peer needs no address in SetPeers, and can
-// have moved. If it has none, it gets the message only while it keeps a connection.
+// Reply is Send to every connected process that has sent a message as peer. That needs no address in SetPeers, and can
+// have moved. If two processes have one name, both get the message, and neither starves the other.
 func (m *Mesh) Reply(peer string, lane Lane, message wire.Message) {
-	m.enqueue(m.senderByName[peer], peer, lane, message)
+	senders := m.sendersByName[peer]
+	for _, l := range senders {
+		if l.current != nil || len(senders) == 1 {
+			m.enqueue(l, peer, lane, message)
+		}
+	}
 }
 
 func (m *Mesh) enqueue(l *link, peer string, lane Lane, message wire.Message) {
