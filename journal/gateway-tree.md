@@ -87,6 +87,22 @@ half a second later.
 **Entries before their commit** are not built. The commit notice would have to travel the same hops as a committed entry does now,
 so an earlier copy saves only the time to transmit its bytes, and it would need truncation on every gateway.
 
+## On real processes
+
+On [separate machines](baseline-at-scale.md), the primary sent 21.5 MB/s with 4 gateways and 21.3 MB/s with 24, in one run each. At ten times the rates the
+gateways' own CPU is now the limit. On [one machine](../docs/performance.md#beside-release-65b3af6), four gateways at four times the rates have half the p99 of
+`65b3af6`, and the cell uses 20% more CPU. That comparison includes the new pacing and the log budget, and we have not measured each change by itself.
+
+In a fleet of 100,000 workers, the parents grew to 8 GB. By reading, a lagging gateway resent its relayed renewals after each change of its parent or its lag,
+and the parent kept every copy for 10 s. The parent now drops a copy that is still pending. The next run, which also had the backoff of changes of parent,
+stayed below 900 MB.
+
+These remain:
+
+- Children are not balanced: one backup had five of ten gateways. A gateway keeps the first parent that answers, among equals.
+- A parent encodes, encrypts and writes on its loop. With five children at ten times the rates, that took 0.11 cores.
+- A snapshot is not paced, and includes the store's garbage.
+
 ## What the simulation found
 
 Random seeds with gateways found these bugs in the first version. Each left a gateway waiting forever, and none gave a wrong answer.
