@@ -78,6 +78,9 @@ On 32 cores, in a new clone with the dependencies already compiled, the three st
 The second run took 8 minutes, and found a real data race: a subscriber's loop asked the stored log for its size while the log writer reset it.
 The subscriber now counts those bytes itself.
 
+In the third run, `TestInitWaitsForAllReplicasAndRunsOnce` asked for the status before the first replica had dialed the last one again, and got the advice for a silent
+peer. It now waits for the same text and exit code.
+
 ## Failures during this work
 
 | Test | Cause |

@@ -18,7 +18,8 @@ import (
 
 func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{SkipInitialization: true, InjectsFaults: true})
-	require.Contains(t, runner.run("status").requireExit(exitUnavailable, ""), "run 'lockcell init'")
+	// A replica that started before its peers reports them as silent until it dials again.
+	runner.waitForOutput("run 'lockcell init'", "status").requireExit(exitUnavailable, "")
 	require.NoError(t, cell.Replicas[0].Kill())
 	initialization := runner.start("init", "--floor=1000")
 	require.Contains(t, runner.run("status").requireExit(exitUnavailable, ""), "belong to no cell")
