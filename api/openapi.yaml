@@ -11,6 +11,7 @@ info:
     A response from the state machine has the header Lockcell-Revision, the revision that the request
     produced or observed. The stored result of an earlier copy of a request also has Lockcell-Deduplicated.
     Every response of the primary has "Lockcell-Primary: true".
+    A member that is much slower than its peers sends "Lockcell-Shedding: true" to the clients that should leave it.
     A request with the header Lockcell-Cell-Id gets 503 from a replica of any other cell, with that cell's ID in the same header.
 servers:
   - url: http://127.0.0.1:7501

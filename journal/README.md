@@ -22,6 +22,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Reads, writes and leases
 
 - [gateway-tree](gateway-tree.md): Gateways subscribe to the committed log through parents, and add no work to the primary.
+- [client-shedding](client-shedding.md): A member that is much slower than the median asks a fraction of its clients to leave.
 - [package-moves](package-moves.md): Applying the log no longer needs a Raft member, and each protocol has its own package.
 - [commit-path](commit-path.md): The waits that were removed from a write.
 - [gateway-only-conversion](gateway-only-conversion.md): Gateway-only learners become subscribers after the upgrade, and stay in the membership.

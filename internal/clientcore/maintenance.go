@@ -112,12 +112,22 @@ func (p *Pool) sortConnections(now time.Duration) {
 	// Among stalled connections the one that failed longest ago is first, so retries visit all of them.
 	slices.SortStableFunc(p.connections, func(a, b *connection) int {
 		return cmp.Or(
+			cmp.Compare(a.getSheddingRank(now), b.getSheddingRank(now)),
 			cmp.Compare(a.getRank(now), b.getRank(now)),
 			cmp.Compare(a.stalledUntil, b.stalledUntil),
 			cmp.Compare(b.endpoint.gatewayScore, a.endpoint.gatewayScore),
 			getAffinity(b)-getAffinity(a),
 		)
 	})
+}
+
+// getSheddingRank is 0 for a working connection that its gateway has not asked to leave, and otherwise 1. Even the primary
+// is thus better than a slow gateway, whose connection remains the standby.
+func (c *connection) getSheddingRank(now time.Duration) int {
+	if c.getRank(now) > rankAvoided || c.status.GetShedding() || c.status.GetDraining() {
+		return 1
+	}
+	return 0
 }
 
 // selectActive activates the best connection.

@@ -111,6 +111,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addGauge("max_connections", "Limit of lockcell_connections.", float64(load.MaxConnections))
 	sink.addGauge("client_send_interval_seconds", "Longest wait of a paced client between two packets.",
 		c.server.service.GetSendInterval().Seconds())
+	sink.addGauge("shed_clients_ratio", "Fraction of the connections that this slow member asks to leave.",
+		load.ShedFraction)
 	sink.addGauge("request_bytes_in_flight", "Unanswered requests, each with 2 KiB added to its size.", float64(load.BytesInFlight))
 	sink.addGauge("watches", "Open watches.", float64(load.Watches))
 	sink.addGauge("lock_waits", "Open waits for a lock.", float64(load.LockWaits))

@@ -68,6 +68,7 @@ const (
 	PaceAfterLateReply        Name = "pace-after-late-reply"
 	AdmitAllConnections       Name = "admit-all-connections"
 	IgnoreConnectionBacklog   Name = "ignore-connection-backlog"
+	OmitShedding              Name = "omit-shedding"
 )
 
 // ListNames returns all deliberate bugs.
@@ -86,7 +87,7 @@ func ListNames() []Name {
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow,
 		QueueRenewalsWithReleases, PaceAfterLateReply,
-		AdmitAllConnections, IgnoreConnectionBacklog,
+		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding,
 		OmitPrincipalShares,
 		OmitLogBudget, AdmitResentCommands,
 	}

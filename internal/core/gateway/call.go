@@ -41,6 +41,7 @@ type Client struct {
 	sentCredit            *wire.Credit
 	connectionIndex       int
 	sharedProgressStep    int
+	shedThreshold         float64
 	isConnected, isClosed bool
 }
 

@@ -60,6 +60,7 @@ type Gateway struct {
 	openReadTable
 	watchTable
 	statusPublisher
+	shedSelector
 	link   linkMonitor
 	shares shareTable
 }
@@ -69,6 +70,7 @@ type Gateway struct {
 func New(limits Limits, submit func(*router.Call), effects Effects) *Gateway {
 	g := &Gateway{effects: effects, submit: submit, admission: newAdmission(limits.WithDefaults()), watchTable: newWatchTable()}
 	g.status, g.lockWaits = new(wire.GatewayStatus), map[claim][]*lockWait{}
+	g.deriveSheddingStatus(g.status)
 	g.shares = newShareTable()
 	g.internalClient.account = new(account)
 	g.updateCredit(false)
@@ -115,13 +117,18 @@ func (g *Gateway) NextWakeup() time.Duration {
 }
 
 // Load is what the clients hold.
-type Load struct{ Watches, LockWaits, BytesInFlight, UnsentBytes int }
+type Load struct {
+	Watches, LockWaits, BytesInFlight, UnsentBytes int
+	// ShedFraction is the argument of SetShedFraction.
+	ShedFraction float64
+}
 
 // GetLoad returns the current values.
 func (g *Gateway) GetLoad() Load {
 	return Load{
 		Watches: g.total[budgetWatches], LockWaits: g.total[budgetLockWaits], UnsentBytes: g.total[budgetUnsent],
 		BytesInFlight: g.total[wire.LaneGeneral] + g.total[wire.LaneRenewals] + g.total[wire.LaneReleases],
+		ShedFraction:  g.shedFraction,
 	}
 }
 

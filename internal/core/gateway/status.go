@@ -58,7 +58,7 @@ func (g *Gateway) GetHello() *wire.ServerHello {
 // Connect adds a framed connection that has received hello, an earlier result of GetHello.
 func (g *Gateway) Connect(c *Client, hello *wire.ServerHello) {
 	c.isConnected, c.connectionIndex, c.account = true, len(g.connections), new(account)
-	g.connections = append(g.connections, c)
+	g.connections, c.shedThreshold = append(g.connections, c), g.allocateShedThreshold()
 	if hello == g.GetHello() {
 		c.sentStatus, c.sentCredit = g.status, g.credit
 		c.sentDirectoryChecksum = g.directory.GetChecksum()
@@ -83,6 +83,7 @@ func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 			g.pushSlowdown = rolePushSlowdown
 		}
 		g.status, g.unpushedCount, g.nextPushAt = status, len(g.connections), g.now
+		g.deriveSheddingStatus(status)
 		g.trackOutage()
 	}
 }
@@ -132,7 +133,8 @@ func (g *Gateway) pushStatus() {
 }
 
 func (g *Gateway) hasOutdatedStatus(c *Client) bool {
-	return (c.sentStatus != g.status && !proto.Equal(c.sentStatus, g.status)) || g.hasOutdatedDirectory(c)
+	status := g.getStatus(c)
+	return (c.sentStatus != status && !proto.Equal(c.sentStatus, status)) || g.hasOutdatedDirectory(c)
 }
 
 // maybeShareStatus follows a request of c. Whatever the client lacks then costs no packet: it leaves with the reply
@@ -146,7 +148,7 @@ func (g *Gateway) maybeShareStatus(c *Client) {
 		reply.canWait = true
 		g.send(reply)
 	}
-	c.sentStatus = g.status // An equal status then needs no further comparison.
+	c.sentStatus = g.getStatus(c) // An equal status then needs no further comparison.
 }
 
 // sendStatus answers a Ping or, with tag 0, pushes the status and the credit.
@@ -154,8 +156,9 @@ func (g *Gateway) sendStatus(origin Origin) { g.send(g.takeStatus(origin)) }
 
 // takeStatus returns the status, and records it as sent.
 func (g *Gateway) takeStatus(origin Origin) Reply {
-	origin.Client.sentStatus = g.status
-	response := &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: g.status}}
+	status := g.getStatus(origin.Client)
+	origin.Client.sentStatus = status
+	response := &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: status}}
 	response.MemberDirectory = g.takeUnsentDirectory(origin.Client)
 	return Reply{Origin: origin, Response: response}
 }

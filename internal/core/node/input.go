@@ -20,6 +20,8 @@ func (m Message) applyTo(n *Node) {
 		n.load.recordRequest(n.now)
 	}
 	switch {
+	case m.Body.DelayReport != nil || m.Body.DelayMedian != nil:
+		n.stepShedder(m.Peer, m.Body)
 	case m.Body.IsForParent:
 		n.childRequests = append(n.childRequests, m)
 	case router.Accepts(m.Body):

@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/shedding"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/core/trust"
@@ -70,6 +71,7 @@ type Node struct {
 
 	gateway *gateway.Gateway
 	router  *router.Router
+	shedder *shedding.Controller
 	view    router.View
 	// internal holds the inputs that the parts of the node pass to each other, so that none is reentered.
 	internal []Input
@@ -103,6 +105,7 @@ func New(name string, gatewayNonce uint64, effects Effects, limits gateway.Limit
 	n := &Node{name: name, effects: effects, isRestricted: gatewayNonce&trust.RestrictedNonceBit != 0}
 	n.gateway = gateway.New(limits, n.routeCall, clients)
 	n.router = router.New(name, gatewayNonce, routerEffects{n})
+	n.shedder = shedding.New(shedderEffects{n})
 	return n
 }
 
@@ -159,6 +162,7 @@ func (n *Node) Submit(call *router.Call) { n.internal = append(n.internal, Reque
 func (n *Node) Flush() {
 	n.stepChildRequests()
 	n.reportLoad()
+	n.flushShedder()
 	n.flushRouterAndCore()
 	n.updateStatus()
 	n.gateway.Flush()
@@ -217,6 +221,8 @@ func (n *Node) NextWakeup() time.Duration {
 	wakeup := min(n.router.NextWakeup(), n.gateway.NextWakeup())
 	if n.isPaced {
 		wakeup = min(wakeup, n.getPollDeadline())
+	} else if n.view.Primary != "" {
+		wakeup = min(wakeup, n.shedder.NextWakeup(n.now))
 	}
 	if len(n.childRequests) > 0 && !n.isPaced {
 		return n.now

@@ -46,10 +46,13 @@ type deferredMessage struct {
 // delayed.
 func (n *Node) IsPaced() bool { return n.isPaced }
 
-func (n *Node) updatePacing() {
+func (n *Node) hasRequests() bool {
 	oldest := n.load.requestTimes[n.load.nextIndex]
-	hasRequests := oldest != 0 && n.now-oldest <= loadWindow
-	n.isPaced = n.PollInterval > 0 && hasRequests && n.view.Primary != "" &&
+	return oldest != 0 && n.now-oldest <= loadWindow
+}
+
+func (n *Node) updatePacing() {
+	n.isPaced = n.PollInterval > 0 && n.hasRequests() && n.view.Primary != "" &&
 		n.replica != nil && n.getBusiestConnectionCount() >= minPacedConnectionCount
 }
 

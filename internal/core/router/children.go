@@ -25,7 +25,7 @@ func (r *Router) stepChild(peer string, message *peerwire.PeerMessage) {
 	case r.view.Primary == "":
 		r.routeEpoch++ // The route can return unchanged, and the dropped commands are then still due.
 	case message.CommandBatch != nil:
-		r.sendUpstream(&peerwire.PeerMessage{
+		r.SendUpstream(&peerwire.PeerMessage{
 			CommandBatch: message.CommandBatch, CommandsDeferrable: message.CommandsDeferrable,
 			CommandRange: message.CommandRange,
 		})

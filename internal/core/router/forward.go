@@ -216,14 +216,14 @@ func (r *Router) sendBatch(batch *outgoingBatch, laneIndex int) {
 			direct,
 			func(command *logwire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() },
 		)
-		r.sendUpstream(&peerwire.PeerMessage{
+		r.SendUpstream(&peerwire.PeerMessage{
 			CommandBatch:       wire.AppendMessage(nil, &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: direct}),
 			CommandsDeferrable: !isUrgent, CommandRange: r.takeRange(direct, laneIndex),
 		})
 	}
 	if len(batch.relayed) > 0 {
 		relayed := &logwire.CommandBatch{GatewayNonce: r.nonce, Commands: batch.relayed}
-		r.sendUpstream(&peerwire.PeerMessage{RelayRequest: relayed})
+		r.SendUpstream(&peerwire.PeerMessage{RelayRequest: relayed})
 	}
 	*batch = outgoingBatch{}
 }
@@ -242,7 +242,8 @@ func (r *Router) takeRange(commands []*logwire.Command, laneIndex int) *peerwire
 	}
 }
 
-func (r *Router) sendUpstream(message *peerwire.PeerMessage) {
+// SendUpstream sends message to the parent, or else to the primary, which must exist.
+func (r *Router) SendUpstream(message *peerwire.PeerMessage) {
 	message.IsForParent = r.view.Parent != ""
 	r.effects.Send(r.view.getUpstream(), message)
 }

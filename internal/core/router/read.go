@@ -75,7 +75,7 @@ func (r *Router) requestReadIndex() {
 	}
 	request := &peerwire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}
 	sendRequest := func(peer string) { r.effects.Send(peer, &peerwire.PeerMessage{ReadIndexRequest: request}) }
-	r.sendUpstream(&peerwire.PeerMessage{ReadIndexRequest: request})
+	r.SendUpstream(&peerwire.PeerMessage{ReadIndexRequest: request})
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
 }
 

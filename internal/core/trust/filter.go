@@ -53,6 +53,8 @@ func (f Filter) SelectPermitted(message *peerwire.PeerMessage) *peerwire.PeerMes
 		return nil
 	case message.ReadIndexRequest != nil:
 		permitted.ReadIndexRequest = message.ReadIndexRequest
+	case message.DelayReport != nil:
+		permitted.DelayReport = message.DelayReport
 	case message.RelayRequest != nil:
 		permitted.RelayRequest = f.filterBatch(message.RelayRequest, true)
 	default:

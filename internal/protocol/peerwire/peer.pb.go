@@ -166,7 +166,7 @@ type PeerMessage struct {
 	Traffic          *TrafficExchange `protobuf:"bytes,60,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// From a subscriber to a parent.
 	Subscription *Subscription `protobuf:"bytes,90,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	IsForParent  bool          `protobuf:"varint,91,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"` // beside command_batch, relay_request or read_index_request
+	IsForParent  bool          `protobuf:"varint,91,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"` // beside command_batch, relay_request, read_index_request or delay_report
 	// From a parent to a subscriber.
 	ParentStatus *ParentStatus `protobuf:"bytes,92,opt,name=parent_status,json=parentStatus,proto3" json:"parent_status,omitempty"`
 	LogPage      *LogPage      `protobuf:"bytes,93,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
@@ -175,8 +175,11 @@ type PeerMessage struct {
 	// The first message of a stream that a subscriber has dialed.
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,95,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
 	// From the primary to a member that is a subscriber, and back.
-	MemberProbe   *MemberProbe  `protobuf:"bytes,110,opt,name=member_probe,json=memberProbe,proto3" json:"member_probe,omitempty"`
-	MemberReport  *MemberReport `protobuf:"bytes,111,opt,name=member_report,json=memberReport,proto3" json:"member_report,omitempty"`
+	MemberProbe  *MemberProbe  `protobuf:"bytes,110,opt,name=member_probe,json=memberProbe,proto3" json:"member_probe,omitempty"`
+	MemberReport *MemberReport `protobuf:"bytes,111,opt,name=member_report,json=memberReport,proto3" json:"member_report,omitempty"`
+	// From a member to its parent or the primary, and back.
+	DelayReport   *DelayReport `protobuf:"bytes,130,opt,name=delay_report,json=delayReport,proto3" json:"delay_report,omitempty"`
+	DelayMedian   *DelayMedian `protobuf:"bytes,131,opt,name=delay_median,json=delayMedian,proto3" json:"delay_median,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +403,110 @@ func (x *PeerMessage) GetMemberReport() *MemberReport {
 	return nil
 }
 
+func (x *PeerMessage) GetDelayReport() *DelayReport {
+	if x != nil {
+		return x.DelayReport
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDelayMedian() *DelayMedian {
+	if x != nil {
+		return x.DelayMedian
+	}
+	return nil
+}
+
+// DelayReport has the recent time for a read on each loaded member among the sender and its descendants.
+type DelayReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DelaysUs      []uint32               `protobuf:"varint,1,rep,packed,name=delays_us,json=delaysUs,proto3" json:"delays_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelayReport) Reset() {
+	*x = DelayReport{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelayReport) ProtoMessage() {}
+
+func (x *DelayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelayReport.ProtoReflect.Descriptor instead.
+func (*DelayReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DelayReport) GetDelaysUs() []uint32 {
+	if x != nil {
+		return x.DelaysUs
+	}
+	return nil
+}
+
+// DelayMedian is the median of the delays in the whole cell.
+type DelayMedian struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DelayUs       uint32                 `protobuf:"varint,1,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelayMedian) Reset() {
+	*x = DelayMedian{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelayMedian) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelayMedian) ProtoMessage() {}
+
+func (x *DelayMedian) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelayMedian.ProtoReflect.Descriptor instead.
+func (*DelayMedian) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DelayMedian) GetDelayUs() uint32 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
 type MemberProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The address to which the probe was sent.
@@ -411,7 +518,7 @@ type MemberProbe struct {
 
 func (x *MemberProbe) Reset() {
 	*x = MemberProbe{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +530,7 @@ func (x *MemberProbe) String() string {
 func (*MemberProbe) ProtoMessage() {}
 
 func (x *MemberProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +543,7 @@ func (x *MemberProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProbe.ProtoReflect.Descriptor instead.
 func (*MemberProbe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberProbe) GetPeerAddress() string {
@@ -465,7 +572,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +584,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +597,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberReport) GetIsReady() bool {
@@ -531,7 +638,7 @@ type CommandRange struct {
 
 func (x *CommandRange) Reset() {
 	*x = CommandRange{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +650,7 @@ func (x *CommandRange) String() string {
 func (*CommandRange) ProtoMessage() {}
 
 func (x *CommandRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +663,7 @@ func (x *CommandRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRange.ProtoReflect.Descriptor instead.
 func (*CommandRange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommandRange) GetGatewayNonce() uint64 {
@@ -625,7 +732,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +744,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +757,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscription) GetNonce() uint64 {
@@ -772,7 +879,7 @@ type ParentStatus struct {
 
 func (x *ParentStatus) Reset() {
 	*x = ParentStatus{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +891,7 @@ func (x *ParentStatus) String() string {
 func (*ParentStatus) ProtoMessage() {}
 
 func (x *ParentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +904,7 @@ func (x *ParentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentStatus.ProtoReflect.Descriptor instead.
 func (*ParentStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ParentStatus) GetSubscriberNonce() uint64 {
@@ -925,7 +1032,7 @@ type TreeDirectory struct {
 
 func (x *TreeDirectory) Reset() {
 	*x = TreeDirectory{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1044,7 @@ func (x *TreeDirectory) String() string {
 func (*TreeDirectory) ProtoMessage() {}
 
 func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1057,7 @@ func (x *TreeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeDirectory.ProtoReflect.Descriptor instead.
 func (*TreeDirectory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TreeDirectory) GetClients() *wire.MemberDirectory {
@@ -986,7 +1093,7 @@ type ConfirmedState struct {
 
 func (x *ConfirmedState) Reset() {
 	*x = ConfirmedState{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1105,7 @@ func (x *ConfirmedState) String() string {
 func (*ConfirmedState) ProtoMessage() {}
 
 func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1118,7 @@ func (x *ConfirmedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedState.ProtoReflect.Descriptor instead.
 func (*ConfirmedState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmedState) GetIndex() uint64 {
@@ -1046,7 +1153,7 @@ type StreamConfiguration struct {
 
 func (x *StreamConfiguration) Reset() {
 	*x = StreamConfiguration{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1165,7 @@ func (x *StreamConfiguration) String() string {
 func (*StreamConfiguration) ProtoMessage() {}
 
 func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1178,7 @@ func (x *StreamConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamConfiguration.ProtoReflect.Descriptor instead.
 func (*StreamConfiguration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamConfiguration) GetIndex() uint64 {
@@ -1101,7 +1208,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1220,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1233,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPage) GetStreamId() uint64 {
@@ -1161,7 +1268,7 @@ type StreamEntry struct {
 
 func (x *StreamEntry) Reset() {
 	*x = StreamEntry{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1280,7 @@ func (x *StreamEntry) String() string {
 func (*StreamEntry) ProtoMessage() {}
 
 func (x *StreamEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1293,7 @@ func (x *StreamEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntry.ProtoReflect.Descriptor instead.
 func (*StreamEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamEntry) GetTerm() uint64 {
@@ -1214,7 +1321,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1333,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1346,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotRequest) GetCellId() uint64 {
@@ -1282,7 +1389,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1401,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1414,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1412,7 +1519,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1531,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1544,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetRaftId() uint64 {
@@ -1467,7 +1574,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1586,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1599,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ColdStart) GetTerm() uint64 {
@@ -1526,7 +1633,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1645,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1658,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1580,7 +1687,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1699,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1712,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1689,7 +1796,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1808,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1821,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -1918,7 +2025,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2037,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2050,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -2043,7 +2150,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2162,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2175,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -2102,7 +2209,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2221,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2234,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -2206,7 +2313,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2325,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2338,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -2470,7 +2577,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2589,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2602,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -2589,7 +2696,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2708,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2721,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -2657,7 +2764,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2776,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2789,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -2710,7 +2817,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2829,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2842,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -2774,7 +2881,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2893,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2906,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Admission) GetName() string {
@@ -2844,7 +2951,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2963,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2976,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -2911,7 +3018,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3030,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3043,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Member) GetName() string {
@@ -2997,7 +3104,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3116,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3129,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -3081,7 +3188,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3200,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3213,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -3181,7 +3288,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3300,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3313,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -3290,7 +3397,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3409,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3422,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Identity) GetName() string {
@@ -3374,7 +3481,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3493,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3506,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -3435,7 +3542,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xcf\v\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xcb\f\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3468,7 +3575,13 @@ const file_peer_proto_rawDesc = "" +
 	"isForChild\x12G\n" +
 	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\x12;\n" +
 	"\fmember_probe\x18n \x01(\v2\x18.lockcell.v1.MemberProbeR\vmemberProbe\x12>\n" +
-	"\rmember_report\x18o \x01(\v2\x19.lockcell.v1.MemberReportR\fmemberReport\"S\n" +
+	"\rmember_report\x18o \x01(\v2\x19.lockcell.v1.MemberReportR\fmemberReport\x12<\n" +
+	"\fdelay_report\x18\x82\x01 \x01(\v2\x18.lockcell.v1.DelayReportR\vdelayReport\x12<\n" +
+	"\fdelay_median\x18\x83\x01 \x01(\v2\x18.lockcell.v1.DelayMedianR\vdelayMedian\"*\n" +
+	"\vDelayReport\x12\x1b\n" +
+	"\tdelays_us\x18\x01 \x03(\rR\bdelaysUs\"(\n" +
+	"\vDelayMedian\x12\x19\n" +
+	"\bdelay_us\x18\x01 \x01(\rR\adelayUs\"S\n" +
 	"\vMemberProbe\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\"y\n" +
@@ -3788,116 +3901,120 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),          // 2: lockcell.v1.PeerMessage
-	(*MemberProbe)(nil),          // 3: lockcell.v1.MemberProbe
-	(*MemberReport)(nil),         // 4: lockcell.v1.MemberReport
-	(*CommandRange)(nil),         // 5: lockcell.v1.CommandRange
-	(*Subscription)(nil),         // 6: lockcell.v1.Subscription
-	(*ParentStatus)(nil),         // 7: lockcell.v1.ParentStatus
-	(*TreeDirectory)(nil),        // 8: lockcell.v1.TreeDirectory
-	(*ConfirmedState)(nil),       // 9: lockcell.v1.ConfirmedState
-	(*StreamConfiguration)(nil),  // 10: lockcell.v1.StreamConfiguration
-	(*LogPage)(nil),              // 11: lockcell.v1.LogPage
-	(*StreamEntry)(nil),          // 12: lockcell.v1.StreamEntry
-	(*SnapshotRequest)(nil),      // 13: lockcell.v1.SnapshotRequest
-	(*RaftMessage)(nil),          // 14: lockcell.v1.RaftMessage
-	(*Fence)(nil),                // 15: lockcell.v1.Fence
-	(*ColdStart)(nil),            // 16: lockcell.v1.ColdStart
-	(*LogPosition)(nil),          // 17: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),            // 18: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),            // 19: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),       // 20: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 21: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 22: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 23: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 24: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 25: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 26: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 27: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 28: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 29: lockcell.v1.PeerHello
-	(*Member)(nil),               // 30: lockcell.v1.Member
-	(*Membership)(nil),           // 31: lockcell.v1.Membership
-	(*Configuration)(nil),        // 32: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 33: lockcell.v1.Genesis
-	(*Identity)(nil),             // 34: lockcell.v1.Identity
-	(*Dispute)(nil),              // 35: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 36: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 37: lockcell.v1.MemberDirectory
-	(*logwire.Registration)(nil), // 38: lockcell.v1.Registration
-	(logwire.DiskPressure)(0),    // 39: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 40: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 41: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 42: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 43: lockcell.v1.Response
+	(*DelayReport)(nil),          // 3: lockcell.v1.DelayReport
+	(*DelayMedian)(nil),          // 4: lockcell.v1.DelayMedian
+	(*MemberProbe)(nil),          // 5: lockcell.v1.MemberProbe
+	(*MemberReport)(nil),         // 6: lockcell.v1.MemberReport
+	(*CommandRange)(nil),         // 7: lockcell.v1.CommandRange
+	(*Subscription)(nil),         // 8: lockcell.v1.Subscription
+	(*ParentStatus)(nil),         // 9: lockcell.v1.ParentStatus
+	(*TreeDirectory)(nil),        // 10: lockcell.v1.TreeDirectory
+	(*ConfirmedState)(nil),       // 11: lockcell.v1.ConfirmedState
+	(*StreamConfiguration)(nil),  // 12: lockcell.v1.StreamConfiguration
+	(*LogPage)(nil),              // 13: lockcell.v1.LogPage
+	(*StreamEntry)(nil),          // 14: lockcell.v1.StreamEntry
+	(*SnapshotRequest)(nil),      // 15: lockcell.v1.SnapshotRequest
+	(*RaftMessage)(nil),          // 16: lockcell.v1.RaftMessage
+	(*Fence)(nil),                // 17: lockcell.v1.Fence
+	(*ColdStart)(nil),            // 18: lockcell.v1.ColdStart
+	(*LogPosition)(nil),          // 19: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),            // 20: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),            // 21: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),       // 22: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),       // 23: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 24: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 25: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 26: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 27: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 28: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 29: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 30: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 31: lockcell.v1.PeerHello
+	(*Member)(nil),               // 32: lockcell.v1.Member
+	(*Membership)(nil),           // 33: lockcell.v1.Membership
+	(*Configuration)(nil),        // 34: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 35: lockcell.v1.Genesis
+	(*Identity)(nil),             // 36: lockcell.v1.Identity
+	(*Dispute)(nil),              // 37: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 38: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 39: lockcell.v1.MemberDirectory
+	(*logwire.Registration)(nil), // 40: lockcell.v1.Registration
+	(logwire.DiskPressure)(0),    // 41: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 42: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 43: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 44: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 45: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	14, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	19, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	20, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	23, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	33, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	5,  // 5: lockcell.v1.PeerMessage.command_range:type_name -> lockcell.v1.CommandRange
-	36, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	26, // 7: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	27, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	37, // 9: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	24, // 10: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	24, // 11: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	21, // 12: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	25, // 13: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	6,  // 14: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
-	7,  // 15: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
-	11, // 16: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
-	13, // 17: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
-	3,  // 18: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
-	4,  // 19: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
-	9,  // 20: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	10, // 21: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	33, // 22: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	8,  // 23: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
-	37, // 24: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
-	38, // 25: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
-	17, // 26: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	12, // 27: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	18, // 28: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 29: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	15, // 30: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	17, // 31: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	16, // 32: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	17, // 33: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	22, // 34: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	39, // 35: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	22, // 36: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	39, // 37: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 38: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 39: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	28, // 40: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	31, // 41: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	16, // 42: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	33, // 43: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	40, // 44: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	41, // 45: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	42, // 46: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	43, // 47: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	17, // 48: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	30, // 49: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	31, // 50: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	16, // 51: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	28, // 52: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	31, // 53: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	33, // 54: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	35, // 55: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	31, // 56: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	16, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	21, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	22, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	25, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	35, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	7,  // 5: lockcell.v1.PeerMessage.command_range:type_name -> lockcell.v1.CommandRange
+	38, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	28, // 7: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	29, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	39, // 9: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	26, // 10: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	26, // 11: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	23, // 12: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	27, // 13: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	8,  // 14: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
+	9,  // 15: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
+	13, // 16: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	15, // 17: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
+	5,  // 18: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
+	6,  // 19: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
+	3,  // 20: lockcell.v1.PeerMessage.delay_report:type_name -> lockcell.v1.DelayReport
+	4,  // 21: lockcell.v1.PeerMessage.delay_median:type_name -> lockcell.v1.DelayMedian
+	11, // 22: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	12, // 23: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	35, // 24: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	10, // 25: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	39, // 26: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	40, // 27: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	19, // 28: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	14, // 29: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	20, // 30: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 31: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	17, // 32: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	19, // 33: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	18, // 34: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	19, // 35: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	24, // 36: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	41, // 37: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	24, // 38: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	41, // 39: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 40: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 41: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	30, // 42: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	33, // 43: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	18, // 44: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	35, // 45: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	42, // 46: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	43, // 47: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	44, // 48: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	45, // 49: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	19, // 50: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	32, // 51: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	33, // 52: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	18, // 53: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	30, // 54: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	33, // 55: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	35, // 56: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	37, // 57: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	33, // 58: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3905,15 +4022,15 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1174,7 +1174,10 @@ type GatewayStatus struct {
 	// The cell IDs and alias IDs of the cells from whose data this one was restored, directly or not.
 	AncestorIds []uint64 `protobuf:"fixed64,9,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	// On a primary that had many clients at its election, a voter that had few. Those clients should move to it.
-	IdleVoter     string `protobuf:"bytes,10,opt,name=idle_voter,json=idleVoter,proto3" json:"idle_voter,omitempty"`
+	IdleVoter string `protobuf:"bytes,10,opt,name=idle_voter,json=idleVoter,proto3" json:"idle_voter,omitempty"`
+	// The gateway is much slower than its peers, and asks this connection's client to prefer another one that is near.
+	// The connection remains a good standby.
+	Shedding      bool `protobuf:"varint,11,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1280,13 @@ func (x *GatewayStatus) GetIdleVoter() string {
 		return x.IdleVoter
 	}
 	return ""
+}
+
+func (x *GatewayStatus) GetShedding() bool {
+	if x != nil {
+		return x.Shedding
+	}
+	return false
 }
 
 type Request struct {
@@ -9501,7 +9511,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
-	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xa2\x02\n" +
+	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xbe\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -9515,7 +9525,8 @@ const file_client_proto_rawDesc = "" +
 	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\x12\x1d\n" +
 	"\n" +
 	"idle_voter\x18\n" +
-	" \x01(\tR\tidleVoter\"\xce\x17\n" +
+	" \x01(\tR\tidleVoter\x12\x1a\n" +
+	"\bshedding\x18\v \x01(\bR\bshedding\"\xce\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +

@@ -20,6 +20,8 @@ type httpConnection struct {
 	// lacksCertificate makes c end after its first requests, or after transport.SetupTimeout.
 	lacksCertificate bool
 	isHTTP1Active    atomic.Bool
+	// shedThreshold is the fraction of shed clients above which c is one of them.
+	shedThreshold float64
 	// replaceableAt is set only in the connectionReserve.
 	replaceableAt atomic.Pointer[time.Time]
 }
@@ -70,8 +72,12 @@ func (o *httpOrigin) isOnLoop() bool { return o.exchange != nil && o.exchange.is
 func (o *httpOrigin) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	c := o.connection
 	o.forwarding, o.isHealthCheck = audit.ParseForwarding(request.Header), isHealthCheck(request)
-	if c.loop.service.getSnapshot().hello.Status.GetIsPrimary() {
+	state := c.loop.service.getSnapshot()
+	if state.hello.Status.GetIsPrimary() {
 		writer.Header().Set(apijson.HeaderPrimary, "true")
+	}
+	if c.shedThreshold < state.ShedFraction {
+		writer.Header().Set(apijson.HeaderShedding, "true")
 	}
 	if request.ProtoMajor == 1 && (c.servesOneRequest() || c.loop.service.IsDrainingHTTP()) {
 		writer.Header().Set("Connection", "close")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -62,7 +63,8 @@ func (l *httpListener) admitConnection(accepted *countedSocket) {
 	accepted.isOverLimit = s.socketCount.Add(1) > int64(s.config.MaxConnections)
 	c := &httpConnection{
 		connection: s.newConnection(accepted), accepted: accepted, handler: l.handler,
-		ctx: s.config.Users.WithConnection(context.Background(), accepted),
+		ctx:           s.config.Users.WithConnection(context.Background(), accepted),
+		shedThreshold: rand.Float64(),
 	}
 	if accepted.isOverLimit {
 		l.reserve.add(c)

@@ -11,6 +11,7 @@ type Statistics struct {
 	LockWaits      int64
 	BytesInFlight  int64 // as charged by admission
 	BufferedBytes  int64
+	ShedFraction   float64
 
 	// Totals since the start.
 	RefusedConnections uint64
@@ -28,6 +29,7 @@ func (s *Service) Statistics() Statistics {
 	return Statistics{
 		Connections: s.socketCount.Load(), MaxConnections: int64(s.config.MaxConnections),
 		Watches: int64(load.Watches), LockWaits: int64(load.LockWaits), BytesInFlight: int64(load.BytesInFlight), BufferedBytes: bufferedBytes,
+		ShedFraction:       load.ShedFraction,
 		RefusedConnections: s.refusedConnectionCount.Load(), EvictedConnections: s.evictedConnectionCount.Load(), FailedHandshakes: s.failedHandshakeCount.Load(),
 	}
 }

@@ -49,12 +49,7 @@ func runElectionOfABusyVoter(s *simulation) {
 	restartPrimary()
 	f.measure(killInterval)
 	s.requireTrue(s.findPrimary() != idle, "the voter without clients has lost the election")
-	clientCount := 0
-	for _, c := range f.clients {
-		if c.pool.ActiveAddress() == idle.name {
-			clientCount++
-		}
-	}
+	clientCount := f.countActiveClients(idle)
 	s.requireTrue(5*clientCount >= len(f.clients), fmt.Sprintf("a fifth of the clients use %s, not %d", idle, clientCount))
 }
 

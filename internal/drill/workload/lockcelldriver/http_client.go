@@ -271,8 +271,8 @@ func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica,
 		return nil, err
 	}
 	defer reply.Body.Close()
-	if isFromPrimary(reply) && !c.config.StaysOnPrimary {
-		c.replicas.reportPrimary(replica)
+	if isFromPrimary(reply) && !c.config.StaysOnPrimary || reply.Header.Get(apijson.HeaderShedding) == "true" {
+		c.replicas.reportAvoided(replica)
 	}
 	body, err := io.ReadAll(reply.Body)
 	if err != nil {

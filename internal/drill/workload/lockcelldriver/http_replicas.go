@@ -74,8 +74,9 @@ func (o *replicaOrder) reportFailure(replica *workload.Replica, err error) {
 	o.moveLocked(replica, len(o.replicas)-1)
 }
 
-// reportPrimary plans a move if the client uses replica, whose failure would cost it a handshake beside the election.
-func (o *replicaOrder) reportPrimary(replica *workload.Replica) {
+// reportAvoided plans a move if the client uses replica. That is slow, or it is the primary, whose failure would cost
+// the client a handshake beside the election.
+func (o *replicaOrder) reportAvoided(replica *workload.Replica) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if !o.isLeavingPrimary && replica == o.replicas[0] && len(o.replicas) > 1 {

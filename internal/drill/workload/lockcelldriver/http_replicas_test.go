@@ -36,7 +36,7 @@ func TestHTTPClientLeavesThePrimaryOnlyAfterItHasConnected(t *testing.T) {
 			}
 			return <-handshake
 		})
-		order.reportPrimary(primary)
+		order.reportAvoided(primary)
 		time.Sleep(2 * maxLeaveDelay)
 		require.Same(t, primary, order.getCurrent())
 		handshake <- nil

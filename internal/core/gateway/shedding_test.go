@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChangeOfTheShedFractionMovesOnlyTheDifference(t *testing.T) {
+	h := newHarness(t, Limits{})
+	for range 200 {
+		h.connect()
+	}
+	listShedClients := func(fraction float64) (indexes []int) {
+		h.SetShedFraction(fraction)
+		for index, c := range h.clients {
+			c.call(newGet("/file"))
+			if c.sentStatus.Shedding {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	quarter, half := listShedClients(0.25), listShedClients(0.5)
+	require.InDelta(t, 50, len(quarter), 2)
+	require.InDelta(t, 100, len(half), 2)
+	require.Subset(t, half, quarter)
+	require.Len(t, listShedClients(1), 200)
+	require.Empty(t, listShedClients(0))
+}

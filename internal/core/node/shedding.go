@@ -1,0 +1,46 @@
+package node
+
+import (
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/shedding"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// delayProbe is the cheapest linearizable read.
+var delayProbe = &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}
+
+func (n *Node) flushShedder() {
+	n.shedder.Flush(shedding.Conditions{
+		Now: n.now, HasPrimary: n.view.Primary != "", IsPrimary: n.view.Primary == n.name,
+		IsLoaded:      n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount && n.hasRequests(),
+		SendsRequests: !n.isPaced || n.hasPolled,
+	})
+	n.gateway.SetShedFraction(n.shedder.GetFraction())
+}
+
+// stepShedder takes a message with a DelayReport or a DelayMedian.
+func (n *Node) stepShedder(peer string, message *peerwire.PeerMessage) {
+	switch {
+	case message.CellId != n.cellID:
+	case message.DelayMedian != nil:
+		n.shedder.SetMedian(message.DelayMedian, n.now)
+	default:
+		reply := n.shedder.AddReport(peer, message.DelayReport, n.now)
+		if reply != nil {
+			body := &peerwire.PeerMessage{CellId: n.cellID, DelayMedian: reply, IsForChild: message.IsForParent}
+			n.deferred = append(n.deferred, deferredMessage{peer, body})
+		}
+	}
+}
+
+// shedderEffects implements shedding.Effects.
+type shedderEffects struct{ *Node }
+
+func (n shedderEffects) StartProbe() {
+	n.router.Submit(&router.Call{Request: delayProbe, Done: func(*wire.Response) { n.shedder.FinishProbe(n.now) }})
+}
+
+func (n shedderEffects) SendReport(report *peerwire.DelayReport) {
+	n.router.SendUpstream(&peerwire.PeerMessage{DelayReport: report})
+}

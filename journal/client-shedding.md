@@ -1,0 +1,29 @@
+# A slow member sheds clients
+
+**Problem.** On [separate machines](baseline-at-scale.md), the tail belonged to one or two members. A backup that lost 1.5 cores to steal gave its clients a p99 of
+2,376 ms, while another backup had 177 ms and two voters were idle. Its clients stayed, because it answered every probe and never lagged by 400 ms.
+
+**Decision.** Each member under load measures its own delay, compares it with the median of the cell, and asks a fraction of its clients to use their standby
+connections. [Architecture](../docs/architecture.md#slow-members) has the rules.
+
+## Choices
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| The member decides | Each client compares its two connections | A client makes three calls a second and does not use its standby. It would need many seconds, or many probes |
+| The member times reads of its own | It times the clients' requests | Their latency depends on their mix, and a member without clients could not know when it is fast again |
+| A probe's time runs from when it was due | From when it started | A stopped process starts no probe, so it would miss exactly its stalls |
+| The median of seven maximums of 100 ms | A mean | The target is a p99, and a failover or one pause of the collector must move nobody |
+| Reports carry all delays, and the primary takes the median | A geometric mean, which merges in constant space | With two slow members of three, a mean sends all clients to the third. A report has at most 256 small numbers |
+| A member is slow only if it also was 500 ms ago | The latest delay | A report takes up to 500 ms to the primary and back. When all members become slow together, each would exceed the old median |
+| A fixed threshold for each connection | A random choice in each period | A change of the fraction then moves only the difference |
+| A shed connection stays open as the standby | The client dials a third member | Moving and returning then cost no handshake, so shedding adds no load |
+
+The first version ranked a shed connection above the primary. With five voters, a quarter of the clients have the primary as their standby, so they stayed, and
+the simulated p99 remained 52 ms against a normal 12.
+
+## Measurements
+
+The scenarios `slow backup` and `slow gateway` of `TestFlowControl` stop one member for half of each 100 ms. In eight seeds each, the p99 was within twice the
+normal one after 5 s, and three quarters of the clients were back 15 s after the repair. In `uniformly slow gateways`, neither a kill nor that stop on
+every gateway moved a client.
