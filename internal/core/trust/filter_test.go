@@ -58,7 +58,8 @@ func TestOnlyTheMessagesOfAChildPass(t *testing.T) {
 			}
 		}
 	}
-	require.ElementsMatch(t, []protoreflect.Name{"subscription", "read_index_request", "relay_request"}, passedNames)
+	expectedNames := []protoreflect.Name{"subscription", "read_index_request", "relay_request", "delay_report"}
+	require.ElementsMatch(t, expectedNames, passedNames)
 }
 
 func TestEachCommandIsChecked(t *testing.T) {
