@@ -144,7 +144,7 @@ func (p *Pool) selectActive(now time.Duration) {
 		if p.active != nil {
 			p.wakeCalls(p.active, now)
 		}
-		p.active = best
+		p.active, best.lateness = best, 0 // The lateness is that of when the client left the connection.
 		p.observeConnection(best.endpoint, ConnectionEvent{Kind: ConnectionActivated, Replica: best.status.GetName()})
 	}
 	if p.home == nil && best.getRank(now) == rankPreferred {
