@@ -60,6 +60,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [file-store](file-store.md): A store of its own replaces Pebble for the state.
 - [state-packages](state-packages.md): Each table of the state machine has a package.
 - [one-log](one-log.md): One log is enough for 100,000 workers, and what made applying it cheaper.
+- [lock-history](lock-history.md): The lock history in hashed buckets, where an event costs no lookup.
+- [log-cost](log-cost.md): What every member pays to apply and flush the log, and what each change gained.
 
 ## The request path
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
-	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -93,33 +92,9 @@ func TestListingOfLocksAcceptsLaterChanges(t *testing.T) {
 	require.Zero(t, h.countKeys(codec.KindLock))
 }
 
-func TestLockHistoryShowsNoDamagedEvent(t *testing.T) {
-	h, request := newHarness(t, 1), newRequest(&wire.GetLockHistory{Path: "/l"})
-	sessionID := h.openSession("owner")
-	for range locks.EventsPerHistoryChunk/2 + 1 {
-		h.cycleLock("/l", sessionID)
-	}
-	intact := h.store.(*kv.MemoryStore).Clone()
-	h.cycleLock("/l", sessionID)
-	expected := formatMessages(h.Read(request, nil).GetLockHistory().Events)
-	visitDamagedStores(t, intact, "h", func(store kv.Store, description string) {
-		damaged, err := Open(store)
-		if err != nil {
-			return // The key has changed to a kind that is loaded.
-		}
-		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()),
-			description)
-		// The next event must not give a damaged head a valid checksum. If the entry fails, so does the read.
-		acquire := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/l", SessionId: sessionID}))
-		_, _ = damaged.Apply([]Entry{{Index: h.Position().Index, Body: acquire}}, 0)
-		require.Subset(t, expected, formatMessages(damaged.Read(request, nil).GetLockHistory().GetEvents()),
-			description)
-	})
-}
-
 // Nothing in the range of the request shows that the records have existed.
 func TestReadNoticesTheLossOfEveryRecordOfAnItem(t *testing.T) {
-	h := newHarness(t, 1)
+	h := newHistoryHarness(t, wire.StateFormat5) // Format 6 notices the loss of a lock's history.
 	createEveryKind(h)
 	for kinds, request := range map[string]*wire.Request{
 		"cf": newRequest(&wire.GetFile{Path: "/d/f"}), "l": newRequest(&wire.ListLocks{Path: "/"}),

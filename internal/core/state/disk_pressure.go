@@ -46,4 +46,4 @@ func (m *Machine) isRemoval(request *wire.Request) bool {
 }
 
 // HistoryKinds holds the first bytes of the keys that logwire.Entry.DropsHistories deletes.
-const HistoryKinds = string(codec.KindLockHistory) + string(codec.KindWatchHistory)
+const HistoryKinds = string(codec.KindLockHistory) + string(codec.KindLockJournal) + string(codec.KindWatchHistory)

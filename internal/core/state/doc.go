@@ -7,7 +7,8 @@
 //
 //	results       executes each request ID at most once
 //	groups        shard groups; observes the transitions of locks
-//	files, locks  files and transactions; claims, queues and their history
+//	files, locks  files and transactions; claims and queues
+//	lockhistory   the latest grants and releases of each lock
 //	sessions      leases and ownership
 //	access        access rules and quotas
 //	registry      the subscribers of the cell

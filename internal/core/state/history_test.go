@@ -1,8 +1,6 @@
 package state
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,51 +63,4 @@ func TestRestoreInvalidatesWatchCursors(t *testing.T) {
 		require.ErrorIs(t, err, ErrCompacted)
 		require.Zero(t, h.countKeys(codec.KindWatchHistory))
 	}
-}
-
-func readWholeLockHistory(h *harness, path string) []*wire.Event {
-	return collectPages(func(token string) ([]*wire.Event, string) {
-		page := h.Read(newRequest(&wire.GetLockHistory{Path: path, PageSize: 3, PageToken: token}),
-			nil).GetLockHistory()
-		return page.Events, page.NextPageToken
-	})
-}
-
-func TestHotLockKeepsHistoryOfQuietLock(t *testing.T) {
-	h := newHarness(t, 0)
-	h.tx.Bounds.LockHistoryGenerationBytes = 8 << 10
-	acquire := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/quiet", SessionId: h.openSession("worker-7")}))
-	acquire.TimeUnixUs = 312
-	h.applyLogEntries(acquire, &logwire.Entry{TimeUnixUs: 313, ClockAdvanceNs: int64(wire.DefaultSessionLease)})
-	sessionID := h.openSession("")
-	for range 2000 {
-		h.cycleLock("/hot", sessionID)
-	}
-	require.Equal(t, []string{
-		`type:LOCK_RELEASED path:"/quiet" revision:2 cause:SESSION_EXPIRED sequencer:1 ` +
-			`session_id:1 session_name:"worker-7" time_unix_us:313`,
-		`type:LOCK_ACQUIRED path:"/quiet" revision:1 sequencer:1 session_id:1 session_name:"worker-7" time_unix_us:312`,
-	}, formatMessages(readWholeLockHistory(h, "/quiet")))
-	slices.Reverse(h.events)
-	require.Equal(t, formatMessages(h.events[:h.tx.Bounds.LockHistoryRingSize]),
-		formatMessages(readWholeLockHistory(h, "/hot")))
-}
-
-func TestLockHistoryOfManyPathsIsBounded(t *testing.T) {
-	h := newHarness(t, 0)
-	h.tx.Bounds.LockHistoryGenerationBytes = 1000
-	sessionID := h.openSession("")
-	for index := range 1000 {
-		h.cycleLock(fmt.Sprint("/jobs/", index), sessionID)
-		h.cycleLock("/regular", sessionID)
-	}
-	require.Less(t, h.countKeys(codec.KindLockHistory), 120)
-	require.Empty(t, readWholeLockHistory(h, "/jobs/0"))
-
-	// The history continues from one generation into the other without a gap.
-	actual := readWholeLockHistory(h, "/regular")
-	expected := slices.DeleteFunc(h.events, func(event *wire.Event) bool { return event.Path != "/regular" })
-	slices.Reverse(expected)
-	require.Greater(t, len(actual), 16)
-	require.Equal(t, formatMessages(expected[:len(actual)]), formatMessages(actual))
 }

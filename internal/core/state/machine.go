@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/access"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
+	"github.com/rookline/lockcell/internal/core/state/lockhistory"
 	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/core/state/registry"
 	"github.com/rookline/lockcell/internal/core/state/results"
@@ -82,6 +83,7 @@ type Machine struct {
 	quotas   *access.QuotaTable
 	sessions *sessions.Table
 	files    *files.Table
+	history  *lockhistory.Table
 	locks    *locks.Table
 	groups   *groups.Table
 	results  *results.Table
@@ -175,6 +177,7 @@ func (m *Machine) applyEntry(entry *Entry, body *logwire.Entry, gatewayNonce uin
 		m.applyBody(body, gatewayNonce, output)
 		m.acl.Publish()
 		m.sessions.FlushRenewals()
+		m.history.FlushEntry()
 		m.collectEvents(output)
 	}
 	if err := m.tx.EndEntry(); err != nil {
@@ -193,7 +196,7 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	}
 	if body.DropsHistories && m.tx.HasFormat5() {
 		m.tx.DropWatchHistory()
-		m.locks.DropHistories()
+		m.history.DropAll()
 	}
 	if body.ExtendLeases {
 		m.sessions.ExtendLeases(time.Duration(body.OutageMs) * time.Millisecond)

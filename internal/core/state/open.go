@@ -7,6 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
+	"github.com/rookline/lockcell/internal/core/state/lockhistory"
 	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/core/state/registry"
 	"github.com/rookline/lockcell/internal/core/state/results"
@@ -15,8 +16,9 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-// Open rebuilds the in-memory state from store. It reads no file, retained result or history, except
-// for the digest of a state in format 2. If the loaded records differ from the digest, Damage says so.
+// Open rebuilds the in-memory state from store. It reads no file, retained result or history, except the journal of
+// the lock history and for the digest of a state in format 2. If the loaded records differ from the digest,
+// Damage says so.
 func Open(store kv.Store) (*Machine, error) {
 	tx, err := txn.Open(store)
 	if err != nil {
@@ -37,7 +39,8 @@ func newMachine(store kv.Store, tx *txn.Txn) *Machine {
 	m := &Machine{store: store, tx: tx, deferredRemovals: map[uint64]*removal{}}
 	m.acl, m.quotas = access.NewRuleTable(tx), access.NewQuotaTable(tx)
 	m.sessions, m.registry = sessions.NewTable(tx, m.quotas), registry.NewTable(tx)
-	m.locks = locks.NewTable(tx, m.acl, m.quotas, m.sessions)
+	m.history = lockhistory.NewTable(tx)
+	m.locks = locks.NewTable(tx, m.acl, m.quotas, m.sessions, m.history)
 	m.groups = groups.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks)
 	m.locks.SetObserver(m.groups)
 	m.files = files.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks.CheckSequencer)
@@ -57,7 +60,7 @@ func (m *Machine) loadTables() error {
 		results.NewLoader(m.results)
 	err := codec.RunInParallel(
 		sessionLoad.LoadLeases, lockLoad.LoadLocks, sessionLoad.LoadSessions, resultLoad.LoadResults, m.acl.Load,
-		m.registry.Load)
+		m.registry.Load, func() error { return m.history.Load(m.store) })
 	if err != nil {
 		return err
 	}

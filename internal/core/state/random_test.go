@@ -88,6 +88,7 @@ var smallBounds = txn.Bounds{
 	MaxExpiryWorkPerEntry: 3, MaxWorkPerStep: 5, MaxClaimsPerSession: 2, MaxEphemeralFilesPerSession: 2,
 	MaxResultsPerSession:  3,
 	MaxRevisionEventBytes: 300, WatchSegmentBytes: 1000, LockHistoryGenerationBytes: 300, LockHistoryRingSize: 4,
+	LockHistoryBucketCount: 2, LockHistoryTurnBytes: 100, LockHistoryRoundsPerCompaction: 3,
 	MaxOutputEventBytes: txn.DefaultBounds.MaxOutputEventBytes, AnswersClosesAtOnce: true,
 }
 
@@ -141,6 +142,7 @@ func requireNothingLeaks(t *rapid.T, h *harness) {
 	for kind := byte('a'); kind <= 'z'; kind++ {
 		if !slices.Contains([]byte{
 			codec.KindHeader, codec.KindDigest, codec.KindWatchHistory, codec.KindLockHistory, codec.KindExtension,
+			codec.KindLockJournal,
 		}, kind) {
 			require.Zero(t, h.countKeys(kind), "keys of kind %c", kind)
 		}

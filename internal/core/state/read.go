@@ -87,7 +87,7 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMut
 	case *wire.Request_ListLocks:
 		return answerFromView(m, operation.ListLocks, m.listLocks)
 	case *wire.Request_GetLockHistory:
-		return answerFromView(m, operation.GetLockHistory, m.locks.ReadHistory)
+		return answerFromView(m, operation.GetLockHistory, m.readLockHistory)
 	case *wire.Request_ListSessions:
 		return m.listSessions(operation.ListSessions, caller)
 	case *wire.Request_GetSession:
@@ -158,6 +158,10 @@ func (m *Machine) HasManyClaims(path string, claimCount int) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.locks.HasManyClaims(path, claimCount)
+}
+
+func (m *Machine) readLockHistory(view kv.Reader, h *txn.Header, request *wire.GetLockHistory) (*wire.Response, error) {
+	return m.history.Read(view, h, request, m.mutex.RLocker())
 }
 
 func (m *Machine) listLocks(view kv.Reader, h *txn.Header, request *wire.ListLocks) (*wire.Response, error) {

@@ -163,6 +163,7 @@ func TestKeyedWriteShrinksAFileAboveTheStorageQuota(t *testing.T) {
 func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 	h := newHarness(t, 0)
 	h.tx.Bounds.LockHistoryGenerationBytes, h.tx.Bounds.WatchSegmentBytes = 3000, 3000
+	h.tx.Bounds.LockHistoryBucketCount, h.tx.Bounds.LockHistoryTurnBytes = 2, 100
 	sessionID := h.openSession("worker")
 	for number := range 100 {
 		h.cycleLock(fmt.Sprint("/locks/", number), sessionID)
@@ -171,7 +172,8 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 	h.applyLogEntry(&logwire.Entry{
 		DiskPressure: logwire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true,
 	})
-	require.Zero(t, h.countKeys(codec.KindLockHistory)+h.countKeys(codec.KindWatchHistory))
+	require.Zero(t, h.countKeys(codec.KindLockHistory)+h.countKeys(codec.KindLockJournal)+
+		h.countKeys(codec.KindWatchHistory))
 	h.reopen()
 	h.cycleLock("/locks/99", sessionID)
 	_, _, err := h.ReadEvents(revision-1, 10)

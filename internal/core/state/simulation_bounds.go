@@ -13,10 +13,13 @@ type SimulationBounds struct {
 	WatchSegmentBytes uint64
 }
 
-// SetSimulationBounds must precede Apply, with the same lowered bounds on every replica of the cell.
+// SetSimulationBounds must precede Apply, with the same lowered bounds on every replica of the cell. It also gives
+// the lock history few buckets, which changes no answer.
 func (m *Machine) SetSimulationBounds(lowered SimulationBounds) {
 	m.tx.Bounds.MaxExpiryWorkPerEntry = cmp.Or(lowered.ExpiryWorkPerEntry, m.tx.Bounds.MaxExpiryWorkPerEntry)
 	m.tx.Bounds.MaxWorkPerStep = cmp.Or(lowered.WorkPerStep, m.tx.Bounds.MaxWorkPerStep)
 	m.tx.Bounds.AnswersClosesAtOnce = lowered.AnswersClosesAtOnce
 	m.tx.Bounds.WatchSegmentBytes = cmp.Or(lowered.WatchSegmentBytes, m.tx.Bounds.WatchSegmentBytes)
+	m.tx.Bounds.LockHistoryBucketCount, m.tx.Bounds.LockHistoryTurnBytes = 3, 128
+	m.tx.Bounds.LockHistoryRoundsPerCompaction = 4
 }

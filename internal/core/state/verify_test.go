@@ -69,7 +69,9 @@ func visitDamagedStores(t *testing.T, store kv.Store, kinds string, visit func(d
 }
 
 func TestVerificationFindsEveryDamagedRecord(t *testing.T) {
-	for kinds, h := range map[string]*harness{"acdefghklmqrstwx": newHarness(t, 1), "cf": newFormat2Harness(t)} {
+	for kinds, h := range map[string]*harness{
+		"acdefgjklmqrstwx": newHarness(t, 1), "h": newHistoryHarness(t, wire.StateFormat5), "cf": newFormat2Harness(t),
+	} {
 		createEveryKind(h)
 		require.NoError(t, h.VerifyRecords(ignoreRecord))
 		visitDamagedStores(t, h.store, kinds, func(damaged kv.Store, description string) {

@@ -46,7 +46,7 @@ func CombineRecordHash(key []byte, valueHash uint64) RecordHash {
 // GetCorruptionClass returns kv.ErrInconsistent if the results of mutations depend on the records of kind, and else
 // kv.ErrCorrupt.
 func GetCorruptionClass(kind byte) error {
-	if kind == KindFileContent || kind == KindWatchHistory || kind == KindLockHistory {
+	if kind == KindFileContent || kind == KindWatchHistory || kind == KindLockHistory || kind == KindLockJournal {
 		return kv.ErrCorrupt
 	}
 	return kv.ErrInconsistent

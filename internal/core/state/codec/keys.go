@@ -25,7 +25,8 @@ const (
 	KindEphemeralFile = 'e' // session ID, path: empty
 	KindFileInfo      = 'f' // path: the metadata
 	KindGatewayResult = 'g' // gateway nonce, number
-	KindLockHistory   = 'h' // generation, path 0: the head; with a ring index appended: a chunk
+	KindLockHistory   = 'h' // generation, bucket, round: a block; before format 6, see lockhistory/format5.go
+	KindLockJournal   = 'j' // index: the grants and releases of one entry; from format 6 on
 	KindCallerResult  = 'k' // principal 0 request key
 	KindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay
 	KindHeader        = 'm'

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state/access"
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/lockhistory"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/core/state/txn"
@@ -67,6 +68,7 @@ type Table struct {
 	acl      *access.RuleTable
 	quotas   *access.QuotaTable
 	sessions *sessions.Table
+	history  *lockhistory.Table
 	observer Observer
 
 	records    slab.Slab[lock]
@@ -80,7 +82,6 @@ type Table struct {
 	delayTimers   slab.TimerHeap
 	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
 	changeIndexes [4096]uint64
-	histories     historyCache
 
 	// The remaining fields are scratch space.
 	key, value []byte
@@ -89,8 +90,14 @@ type Table struct {
 }
 
 // NewTable returns an empty table. SetObserver must precede the first entry.
-func NewTable(tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table) *Table {
-	return &Table{tx: tx, acl: acl, quotas: quotas, sessions: sessions, sharedHolders: map[uint64]slab.Reference{}}
+func NewTable(
+	tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table,
+	history *lockhistory.Table,
+) *Table {
+	return &Table{
+		tx: tx, acl: acl, quotas: quotas, sessions: sessions, history: history,
+		sharedHolders: map[uint64]slab.Reference{},
+	}
 }
 
 func (t *Table) get(r slab.Reference) *lock { return t.records.Get(r) }

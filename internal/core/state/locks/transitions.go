@@ -1,6 +1,9 @@
 package locks
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"github.com/rookline/lockcell/internal/core/state/lockhistory"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // Transition is a change of one claim.
 type Transition struct {
@@ -33,9 +36,13 @@ func (t *Table) emitTransition(eventType wire.Event_Type, c *Claim, cause wire.E
 	if cause == wire.Event_REQUESTED {
 		change.Cause = t.observer.FindCause(change)
 	}
-	t.tx.EmitLockEvent(eventType, change.Cause, t.GetPath(c.Lock), c.Sequencer, t.sessions.Get(c.Session).ID, c.mode)
+	path, owner := t.GetPath(c.Lock), t.sessions.Get(c.Session)
+	t.tx.EmitLockEvent(eventType, change.Cause, path, c.Sequencer, owner.ID, c.mode)
 	if c.Sequencer != 0 {
-		t.appendLockHistory(eventType, c, change.Cause)
+		t.history.Append(&lockhistory.Event{
+			Type: eventType, Cause: change.Cause, Mode: c.mode, Revision: t.tx.Header.Revision, Sequencer: c.Sequencer,
+			SessionID: owner.ID, TimeUnixUs: t.tx.TimeUnixUs, Path: path, SessionName: t.sessions.GetName(owner),
+		})
 	}
 	t.observer.RecordTransition(change)
 }

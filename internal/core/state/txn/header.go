@@ -45,6 +45,7 @@ type Header struct {
 type format6Fields struct {
 	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
 	SubscriberCount, RegistryVersion uint64
+	LockJournal                      LockJournal
 }
 
 // format5Fields is zero before the upgrade to format 5.
@@ -169,12 +170,20 @@ var HeaderKey = []byte{codec.KindHeader}
 
 // LockHistory describes the current generation of the history of grants and releases. The previous
 // generation is retained too.
-//
-// In a generation each lock has a head, with its event count and its newest events, and a ring of
-// full chunks of events. An event that displaces another adds nothing to GenerationBytes, so a hot
-// lock replaces only its own history.
 type LockHistory struct {
 	Generation, GenerationBytes uint64
+}
+
+// LockJournal describes the buckets of the lock history, which package lockhistory explains. It is zero until the first
+// event.
+type LockJournal struct {
+	BucketCount, HashSeed uint64
+	// The journal holds the records with indexes in [Head, Tail).
+	Head, Tail uint64
+	// TurnCount is the number of turns of all buckets, and BytesSinceTurn the growth of the journal since the last.
+	TurnCount, BytesSinceTurn uint64
+	// These are the first rounds of the previous and of the current generation.
+	PreviousStartRound, GenerationStartRound uint64
 }
 
 // ResultQueue holds the stored elements with indexes in [Head, Tail).

@@ -35,6 +35,8 @@ type Bounds struct {
 	WatchSegmentBytes          uint64
 	LockHistoryGenerationBytes uint64
 	LockHistoryRingSize        uint64
+	// A bucket of the lock history has its turn whenever the journal has grown by LockHistoryTurnBytes.
+	LockHistoryBucketCount, LockHistoryTurnBytes, LockHistoryRoundsPerCompaction uint64
 }
 
 // DefaultBounds are the bounds of every real cell.
@@ -49,6 +51,10 @@ var DefaultBounds = Bounds{
 	WatchSegmentBytes:           32 << 20,
 	LockHistoryGenerationBytes:  256 << 20,
 	LockHistoryRingSize:         128,
+
+	LockHistoryBucketCount:         1024,
+	LockHistoryTurnBytes:           1024,
+	LockHistoryRoundsPerCompaction: 64,
 }
 
 // GetUsage returns the limits of the cell and their use.

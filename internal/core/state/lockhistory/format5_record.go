@@ -1,4 +1,4 @@
-package locks
+package lockhistory
 
 import (
 	"encoding/binary"

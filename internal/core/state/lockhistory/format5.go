@@ -1,4 +1,4 @@
-package locks
+package lockhistory
 
 import (
 	"cmp"
@@ -12,13 +12,10 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-// DropHistories deletes the history of every lock.
-func (t *Table) DropHistories() {
-	t.tx.Writes.DiscardNewestHistory(codec.KindLockHistory)
-	t.tx.Header.LockHistory = txn.LockHistory{Generation: t.tx.Header.LockHistory.Generation + 1}
-	t.tx.Writes.DeleteRange([]byte{codec.KindLockHistory},
-		codec.BuildNumberKey(nil, codec.KindLockHistory, t.tx.Header.LockHistory.Generation))
-}
+// The history before the upgrade to format 6. Its rules must never change.
+//
+// In a generation each lock has a head, with its event count and its newest events, and a ring of full chunks of
+// events. An event that displaces another adds nothing to GenerationBytes.
 
 // EventsPerHistoryChunk divides the number of keys that the store has to compact.
 const EventsPerHistoryChunk = 8
@@ -33,12 +30,13 @@ func (t *Table) appendRingIndex(headKey []byte, chunkIndex uint64) []byte {
 	return binary.AppendUvarint(headKey, 1+chunkIndex%chunkCount)
 }
 
-// appendLockHistory writes a head and a chunk alike: the lock's event count, then the events.
-func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wire.Event_Cause) {
-	history, owner := &t.tx.Header.LockHistory, t.sessions.Get(c.Session)
-	t.key = buildHistoryHeadKey(t.key, history.Generation, t.GetPath(c.Lock))
+// appendInFormat5 writes a head and a chunk alike: the lock's event count, then the events.
+func (t *Table) appendInFormat5(event *Event) {
+	history := &t.tx.Header.LockHistory
+	t.key = buildHistoryHeadKey(t.key, history.Generation, event.Path)
 	var eventCount uint64
-	cached, value := t.readHistoryHead(t.key)
+	headHash := t.tx.Writes.FindHash(t.key)
+	value, _ := t.tx.Writes.Get(t.key)
 	fields, mismatch := splitHistoryRecord(t.key, value)
 	head := codec.NewDecoder(fields)
 	if len(value) > 0 {
@@ -48,9 +46,9 @@ func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wir
 	t.beginHistoryRecord(eventCount + 1)
 	t.value = append(t.value, head.GetRest()...)
 	eventStart := len(t.value)
-	t.value = codec.AppendNumbers(t.value, uint64(eventType), uint64(cause), t.tx.Header.Revision,
-		c.Sequencer, owner.ID, uint64(c.mode), uint64(t.tx.TimeUnixUs))
-	t.value = codec.AppendBytes(t.value, t.sessions.GetName(owner))
+	t.value = codec.AppendNumbers(t.value, uint64(event.Type), uint64(event.Cause), event.Revision, event.Sequencer,
+		event.SessionID, uint64(event.Mode), uint64(event.TimeUnixUs))
+	t.value = codec.AppendBytes(t.value, event.SessionName)
 	isRingFull := eventCount >= t.tx.Bounds.LockHistoryRingSize
 	if !isRingFull {
 		history.GenerationBytes += uint64(len(t.key) + len(t.value) - eventStart)
@@ -58,41 +56,17 @@ func (t *Table) appendLockHistory(eventType wire.Event_Type, c *Claim, cause wir
 	if (eventCount+1)%EventsPerHistoryChunk == 0 {
 		chunkKey := t.appendRingIndex(t.key, eventCount/EventsPerHistoryChunk)
 		t.sealHistoryRecord(chunkKey, mismatch)
-		t.writeHistoryChunk(cached, chunkKey, isRingFull)
+		chunkHash := codec.AbsentRecord
+		if isRingFull {
+			chunkHash = t.tx.Writes.FindHash(chunkKey)
+		}
+		t.tx.Writes.Replace(chunkKey, t.value, chunkHash)
 		t.beginHistoryRecord(eventCount + 1)
 		mismatch = 0
 	}
 	t.sealHistoryRecord(t.key, mismatch)
-	t.histories.setHead(cached, t.value, t.tx.Writes.Replace(t.key, t.value, cached.headHash))
-
-	if history.GenerationBytes >= t.tx.Bounds.LockHistoryGenerationBytes {
-		t.tx.Writes.DeleteRange([]byte{codec.KindLockHistory},
-			codec.BuildNumberKey(nil, codec.KindLockHistory, history.Generation))
-		*history = txn.LockHistory{Generation: history.Generation + 1}
-	}
-}
-
-// readHistoryHead returns the cached record of a head, and its value, which is empty if the store has none.
-func (t *Table) readHistoryHead(key []byte) (*cachedHistory, []byte) {
-	cached, isNew := t.histories.findOrInsert(key)
-	if !isNew {
-		return cached, t.histories.text.Get(cached.head)
-	}
-	value, found := t.tx.Writes.Get(key)
-	if found {
-		cached.headHash = codec.HashRecord(key, value)
-	}
-	return cached, value
-}
-
-// writeHistoryChunk stores t.value at key, which ends with its position in the ring. Only a full ring can have a record
-// there.
-func (t *Table) writeHistoryChunk(cached *cachedHistory, key []byte, isRingFull bool) {
-	hash := &cached.chunkHashes[key[len(key)-1]-1]
-	if isRingFull && *hash == codec.AbsentRecord {
-		*hash = t.tx.Writes.FindHash(key)
-	}
-	*hash = t.tx.Writes.Replace(key, t.value, *hash)
+	t.tx.Writes.Replace(t.key, t.value, headHash)
+	t.rotateIfFull()
 }
 
 // historyChunk is a decoded head or chunk. It has the events with indexes from startIndex.
@@ -126,23 +100,24 @@ func readHistoryChunk(view kv.Reader, key []byte, path string) (chunk historyChu
 // historyTokenFormat gives a generation and the index above the next event to return.
 const historyTokenFormat = "%d-%d"
 
-// ReadHistory answers GetLockHistory from view, whose header is h. It is safe for concurrent use with entries.
-func (t *Table) ReadHistory(view kv.Reader, h *txn.Header, request *wire.GetLockHistory) (*wire.Response, error) {
+// readInFormat5 fills the rest of page, from token on.
+func (t *Table) readInFormat5(
+	view kv.Reader, h *txn.Header, request *wire.GetLockHistory, token string, page *wire.LockHistory,
+) (*wire.Response, error) {
 	generation, endIndex := h.LockHistory.Generation, uint64(math.MaxUint64)
-	if token := request.PageToken; token != "" {
+	if token != "" {
 		_, err := fmt.Sscanf(token, historyTokenFormat, &generation, &endIndex)
 		if isValid := err == nil && generation <= h.LockHistory.Generation; !isValid {
 			return codec.NewInvalidTokenResponse(token), nil
 		}
 	}
-	page := new(wire.LockHistory)
 	for ; generation+1 >= max(h.LockHistory.Generation, 1) && page.NextPageToken == ""; generation-- {
 		if err := t.readHistoryGeneration(view, request, generation, endIndex, page); err != nil {
 			return nil, err
 		}
 		endIndex = math.MaxUint64
 	}
-	return &wire.Response{Result: &wire.Response_LockHistory{LockHistory: page}}, nil
+	return newPageResponse(page), nil
 }
 
 // readHistoryGeneration adds to page, newest first, the retained events with indexes below endIndex.
