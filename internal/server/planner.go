@@ -11,7 +11,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// planInterval is the pause of a planner without a backlog. It delays the start of a move, not its handover.
+// planInterval is the least pause of a planner without a backlog. It delays the start of a move, not its handover. After a
+// longer round the pause is as long as that round, so a large group that keeps changing takes half a core.
 const planInterval = 20 * time.Millisecond
 
 // runPlanner assigns the shards of all groups whenever this replica is the primary, until ctx ends.
@@ -24,8 +25,11 @@ func (s *server) runPlanner(ctx context.Context) {
 		if !s.waitUntil(ctx, time.Hour, hasWork) {
 			continue
 		}
-		if s.proposeAssignments(ctx, shardPlanner.Plan(s.machine.Load())); !shardPlanner.HasBacklog() {
-			_ = clock.Sleep(ctx, planInterval)
+		startedAt := time.Now()
+		requests := shardPlanner.Plan(s.machine.Load())
+		planDuration := time.Since(startedAt)
+		if s.proposeAssignments(ctx, requests); !shardPlanner.HasBacklog() {
+			_ = clock.Sleep(ctx, max(planInterval, planDuration))
 		} else if current := s.engine.Load(); current != nil && current.space.latest.Load().IsLow() {
 			// Assignments take far more space than their log entries, which therefore cause no measurement.
 			_ = clock.Sleep(ctx, maintenanceInterval)

@@ -25,20 +25,20 @@ func (r *round) rebalance() {
 			w.capacity = min(w.capacity, 1-w.shardCount)
 		}
 	}
-	receivers := newWorkerHeap(r.workers, compareReceivers, func(w *worker) bool {
+	receivers := newWorkerHeap(r.workers, getReceiverPriority, func(w *worker) bool {
 		isDue := isSettled || r.LeaseClock >= w.JoinedAt+maxRebalancePeriods*r.RebalanceDelay
 		return w.health == healthy && w.capacity > 0 && isDue
 	})
 	if receivers.Len() > 0 {
-		r.balance(r.newDonorHeap(receivers.workers[0]), receivers)
+		r.balance(r.newDonorHeap(receivers.peek()), receivers)
 	}
 }
 
 // newDonorHeap returns copies of the workers, because a worker can be in both heaps, and its load changes in only one
 // role.
 func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
-	for _, index := range r.flaggedIndexes {
-		if s := r.getShard(index); r.hasFailed(s) && !r.isDecided[index] && !s.HasExternalClaim {
+	for _, index := range r.irregularIndexes {
+		if s := r.getShard(index); r.hasFailed(s) && !r.decided.contains(index) && !s.HasExternalClaim {
 			r.findWorker(s.Owner).hasFailedShard = true
 		}
 	}
@@ -48,13 +48,13 @@ func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
 			donors = append(donors, *w)
 		}
 	}
-	return newWorkerHeap(donors, compareDonors, func(*worker) bool { return true })
+	return newWorkerHeap(donors, getDonorPriority, func(*worker) bool { return true })
 }
 
 // balance moves shards from the most loaded donors to the least loaded receivers.
 func (r *round) balance(donors, receivers *workerHeap) {
 	for r.budget > 0 && r.moveBudget > 0 && r.claimBudget > 0 && receivers.Len() > 0 {
-		donor, receiver := donors.pop(), receivers.workers[0]
+		donor, receiver := donors.pop(), receivers.peek()
 		if donor == nil || !improvesBalance(donor, receiver, 1) {
 			return
 		}
@@ -85,7 +85,7 @@ func (r *round) takeMovableShard(donor *worker, isSuitable func(*shard) bool) (i
 		index, donor.candidates = donor.candidates[last], donor.candidates[:last]
 		s := r.getShard(index)
 		hasExternalWaiter := s.HasExternalClaim && !s.isHeldExternally()
-		if !r.isDecided[index] && !s.isPreparing() && !hasExternalWaiter && isSuitable(s) {
+		if !r.decided.contains(index) && !s.isPreparing() && !hasExternalWaiter && isSuitable(s) {
 			return index, true
 		}
 	}

@@ -57,7 +57,7 @@ func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *worke
 
 // suspendFailing takes the shards that are failing themselves from the owners on which they have failed.
 func (r *round) suspendFailing() {
-	for _, index := range r.flaggedIndexes {
+	for _, index := range r.irregularIndexes {
 		s := r.getShard(index)
 		if r.isFailing(s) && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
 			r.move(index, r.findWorker(s.getAssignee()), nil, wire.Event_SHARD_FAILED)
@@ -73,13 +73,13 @@ func (r *round) suspendFailing() {
 func (r *round) moveFailed() {
 	var receivers *workerHeap
 	var moved []*shard
-	for _, index := range r.flaggedIndexes {
+	for _, index := range r.irregularIndexes {
 		s := r.getShard(index)
 		if !r.hasFailed(s) || s.HasExternalClaim || s.isPreparing() || !r.canMove(index) {
 			continue
 		}
 		if receivers == nil {
-			receivers = newWorkerHeap(r.workers, compareFailureReceivers, func(w *worker) bool {
+			receivers = newWorkerHeap(r.workers, getFailureReceiverPriority, func(w *worker) bool {
 				return w.health == healthy || w.health == failing && w.isProven()
 			})
 		}
@@ -112,7 +112,7 @@ func (r *round) canTakeFailedShard(receiver *worker, s *shard) bool {
 }
 
 func (r *round) forgetFailures() {
-	for _, index := range r.flaggedIndexes {
+	for _, index := range r.irregularIndexes {
 		expiresAt := r.getShard(index).Failure.ExpiresAt
 		if expiresAt != 0 && r.LeaseClock >= expiresAt && r.budget > 0 {
 			r.addAssignment(&wire.ShardAssignment{Index: index, Action: wire.ShardAssignment_FORGET_FAILURES})

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"time"
-
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -41,22 +39,22 @@ type group struct {
 	shards slab.Slab[shard]
 	// sets holds slices, whose order does not depend on the iteration order of a map.
 	sets map[setKey][]uint32
-	// flagged holds the shards that are revoked, being prepared or held externally, or that have failed.
-	flagged      map[uint32]struct{}
-	surplusCount int
+	// flagged holds the shards that are revoked, being prepared or held externally, or that have failed. irregular
+	// holds only the last two kinds.
+	flagged, irregular shardSet
+	surplusCount       int
 	// extraCosts holds the sum of ExtraCost over the active shards of each assignee, unless that is 0.
 	extraCosts     map[uint64]int
 	totalExtraCost int
 	// workerBuffer is the memory of round.workers.
 	workerBuffer []worker
-	// unsent is the rest of the latest round. Its previous command had sentEpoch, and left at sentAt.
-	unsent    []*wire.ShardAssignment
-	sentEpoch uint64
-	sentAt    time.Duration
+	// unsent is the rest of the latest round, which was planned in roundTerm. Its previous command had sentEpoch.
+	unsent               []*wire.ShardAssignment
+	roundTerm, sentEpoch uint64
 }
 
 func newGroup(path string) *group {
-	g := &group{sets: map[setKey][]uint32{}, flagged: map[uint32]struct{}{}, extraCosts: map[uint64]int{}}
+	g := &group{sets: map[setKey][]uint32{}, extraCosts: map[uint64]int{}}
 	g.Path = path
 	return g
 }
@@ -83,11 +81,9 @@ func (g *group) setShard(index uint32, view state.ShardView) {
 	}
 	g.addExtraCost(s.set, int(view.ExtraCost)-int(s.ExtraCost))
 	s.ShardView = view
-	if s.IsRevoked || s.IsFailed || s.isPreparing() || s.Failure.ExpiresAt != 0 || s.isHeldExternally() {
-		g.flagged[index] = struct{}{}
-	} else {
-		delete(g.flagged, index)
-	}
+	isIrregular := s.IsFailed || s.Failure.ExpiresAt != 0 || s.isHeldExternally()
+	g.irregular.setMembership(index, isIrregular)
+	g.flagged.setMembership(index, isIrregular || s.IsRevoked || s.isPreparing())
 	g.classifyShard(index)
 }
 

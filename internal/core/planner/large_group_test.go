@@ -144,3 +144,26 @@ func TestDefaultLimitOfMovesFollowsTheShardCount(t *testing.T) {
 		require.EqualValues(t, 256, f.getInfo().Settings.GetMaxConcurrentMoves())
 	}
 }
+
+// Computing a large round can take longer than the interval at which a group is planned again.
+func TestRoundContinuesAfterASlowCommand(t *testing.T) {
+	f, _, first := startLargeRound(t)
+	f.applyUnobserved(&logwire.Entry{ClockAdvanceNs: int64(time.Second)})
+	require.Nil(t, f.submit(first).Error)
+	late := f.join(`name:"late" weight:100`)
+	require.Nil(t, f.submit(f.planner.Plan(f.machine)[0]).Error)
+	require.Zero(t, late.shardCount)
+}
+
+func TestRoundOfSeveralCommandsGroupsTheShardsOfAWorker(t *testing.T) {
+	const workerCount, shardsPerWorker = 512, 8
+	f := newFleet(t, fmt.Sprint("start_delay_ms:0 shard_count:", workerCount*shardsPerWorker))
+	for index := range workerCount {
+		f.join(fmt.Sprintf(`name:"w%d"`, index))
+	}
+	shardCounts := map[uint64]int{}
+	for _, assignment := range f.planner.Plan(f.machine)[0].GetAssignShards().Assignments {
+		shardCounts[assignment.SessionId]++
+	}
+	require.Len(t, shardCounts, wire.MaxAssignmentsPerCommand/shardsPerWorker)
+}

@@ -66,7 +66,7 @@ func (r *round) applyPin(index uint32, target *worker) {
 	case assignee.IsLeaving: // The target still holds the shard under a revoked grant, so it cannot be queued.
 		r.move(index, assignee, nil, wire.Event_WORKER_LEAVING)
 	}
-	r.isDecided[index] = true
+	r.decided.add(index)
 }
 
 // assignUnowned begins with the highest costs, so that the cheap shards can even out the loads.
@@ -80,13 +80,13 @@ func (r *round) assignUnowned() {
 			return cmp.Or(cmp.Compare(r.getShard(b).ExtraCost, r.getShard(a).ExtraCost), cmp.Compare(a, b))
 		})
 	}
-	receivers, startLimit := r.newReceiverHeap(compareReceivers, unresponsive), r.getStartLimit()
+	receivers, startLimit := r.newReceiverHeap(getReceiverPriority, unresponsive), r.getStartLimit()
 	for _, index := range indexes {
 		if r.budget == 0 || r.claimBudget <= 0 || receivers.Len() == 0 {
 			return
 		}
 		s := r.getShard(index)
-		if r.isDecided[index] || r.isInBackoff(s) {
+		if r.decided.contains(index) || r.isInBackoff(s) {
 			continue
 		}
 		receiver := r.popReceiver(receivers, index)
@@ -114,10 +114,10 @@ func (r *round) queueBehindExternalHolders() {
 		return
 	}
 	lacksCapacity := slices.ContainsFunc(r.sets[setKey{kind: active}], func(index uint32) bool {
-		return !r.isDecided[index] && !r.isInBackoff(r.getShard(index))
+		return !r.decided.contains(index) && !r.isInBackoff(r.getShard(index))
 	})
 	var receivers *workerHeap
-	for _, index := range r.flaggedIndexes {
+	for _, index := range r.irregularIndexes {
 		s := r.getShard(index)
 		switch {
 		case !s.isHeldExternally() || r.isRemoved(index) || !r.canDecide(index):
@@ -125,7 +125,7 @@ func (r *round) queueBehindExternalHolders() {
 			r.move(index, r.findWorker(s.Successor), nil, wire.Event_SHARD_UNOWNED)
 		case !lacksCapacity && s.Successor == 0:
 			if receivers == nil {
-				receivers = r.newReceiverHeap(compareReceivers, unresponsive)
+				receivers = r.newReceiverHeap(getReceiverPriority, unresponsive)
 			}
 			if receiver := r.popReceiver(receivers, index); receiver != nil {
 				r.assign(index, receiver, wire.Event_SHARD_UNOWNED)
@@ -137,12 +137,12 @@ func (r *round) queueBehindExternalHolders() {
 
 // evictIneligible takes every shard from the workers that are leaving or cordoned, even if no other can take it.
 func (r *round) evictIneligible() {
-	r.evictSelected(r.needsProvenReceiver, compareFailureReceivers)
-	r.evictSelected(func(*shard) bool { return true }, compareDrainReceivers)
+	r.evictSelected(r.needsProvenReceiver, getFailureReceiverPriority)
+	r.evictSelected(func(*shard) bool { return true }, getDrainReceiverPriority)
 }
 
-// evictSelected is evictIneligible for the selected shards. compare orders their receivers.
-func (r *round) evictSelected(isSelected func(*shard) bool, compare func(a, b *worker) int) {
+// evictSelected is evictIneligible for the selected shards. getPriority orders their receivers.
+func (r *round) evictSelected(isSelected func(*shard) bool, getPriority func(*worker) priority) {
 	var receivers *workerHeap
 	for workerIndex := range r.workers {
 		donor, reason := &r.workers[workerIndex], wire.Event_WORKER_CORDONED
@@ -156,7 +156,7 @@ func (r *round) evictSelected(isSelected func(*shard) bool, compare func(a, b *w
 				continue
 			}
 			if receivers == nil {
-				receivers = r.newReceiverHeap(compare, unresponsive)
+				receivers = r.newReceiverHeap(getPriority, unresponsive)
 			}
 			r.evict(index, donor, receivers, reason)
 		}
@@ -194,7 +194,7 @@ func (r *round) enforceShardLimit() {
 				break
 			}
 			if receivers == nil {
-				receivers = newWorkerHeap(r.workers, compareReceivers, func(w *worker) bool {
+				receivers = newWorkerHeap(r.workers, getReceiverPriority, func(w *worker) bool {
 					return w.health != ineligible && w.shardCount < r.ShardLimit
 				})
 			}

@@ -19,6 +19,8 @@ const (
 	replanInterval = 200 * time.Millisecond
 	// replanIntervalPerWorker lengthens that for a large group, whose idle rounds then take about 3% of a core.
 	replanIntervalPerWorker = 16 * time.Microsecond
+	// maxRoundAge bounds how long the rest of a round delays more urgent assignments, such as those after a crash.
+	maxRoundAge = 4 * time.Second
 )
 
 // Planner holds a copy of the groups of one state machine. The zero value is ready for use.
@@ -38,36 +40,34 @@ type Planner struct {
 // workers of the changed groups and to the changed shards. Plan may run concurrently with machine.Apply.
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
-	now, budget := machine.Position().LeaseClock, wire.MaxAssignmentsPerCommand
+	position, budget := machine.Position(), wire.MaxAssignmentsPerCommand
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]
 		g := p.groups[current.Path]
-		if !g.canContinueRound(current, now) {
+		if !g.canContinueRound(current, position) {
 			g.unsent = nil
-			if !g.needsRound(current, now) || !g.update(machine) {
+			if !g.needsRound(current, position.LeaseClock) || !g.update(machine) {
 				continue
 			}
-			g.unsent, current = planRound(g, max(budget, g.getRoundSize())), g.GroupVersion
+			g.unsent, g.roundTerm, current = planRound(g, budget), position.Term, g.GroupVersion
 		}
 		if count := min(len(g.unsent), budget); count > 0 {
 			requests = append(requests, &wire.Request{Operation: &wire.Request_AssignShards{
 				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: current.Epoch, Assignments: g.unsent[:count]},
 			}})
-			g.unsent, g.sentEpoch, g.sentAt, budget = g.unsent[count:], current.Epoch, now, budget-count
+			g.unsent, g.sentEpoch, budget = g.unsent[count:], current.Epoch, budget-count
 		}
 	}
 	p.hasBacklog = budget == 0
 	return requests
 }
 
-// getRoundSize spreads the cost of a round, which visits every worker and flagged shard, over enough assignments.
-func (g *group) getRoundSize() int { return len(g.Workers) + len(g.flagged) }
-
-// canContinueRound reports whether the previous command of a round has just been applied, and no setting has changed.
-func (g *group) canContinueRound(current state.GroupVersion, now time.Duration) bool {
+// canContinueRound reports whether the previous command of a round has been applied, and neither an operator nor another
+// primary has changed the group.
+func (g *group) canContinueRound(current state.GroupVersion, position state.Position) bool {
 	return len(g.unsent) > 0 && current.Epoch != g.sentEpoch && current.SettingsVersion == g.SettingsVersion &&
-		now < g.sentAt+replanInterval
+		position.Term == g.roundTerm && position.LeaseClock < g.LeaseClock+maxRoundAge
 }
 
 func (g *group) needsRound(current state.GroupVersion, now time.Duration) bool {

@@ -35,7 +35,7 @@ func (r *round) resolvePreparations() {
 		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
 		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned
 		// A move for balance can begin between the crash of its owner and the missed renewal. See
-		// compareCrashReceivers.
+		// getCrashReceiverPriority.
 		mayHangPastExpiry := reason == wire.Event_REBALANCE && owner.IsUnresponsive && !s.Preparation.IsPrepared &&
 			!successor.isProven()
 		switch {
@@ -97,7 +97,7 @@ func (r *round) prepareForCrashes() {
 		if receivers == nil {
 			r.markStandbyWorkers(owner)
 			r.markSlowPreparations(owner)
-			receivers = r.newReceiverHeap(compareCrashReceivers, healthy)
+			receivers = r.newReceiverHeap(getCrashReceiverPriority, healthy)
 		}
 		for _, index := range owner.candidates {
 			s := r.getShard(index)

@@ -1,10 +1,12 @@
 package planner
 
 import (
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -12,40 +14,68 @@ import (
 type round struct {
 	*group
 	workers []worker
-	// sessionIDs holds those of workers. A search in it stays in the processor's cache.
-	sessionIDs []uint64
-	// flaggedIndexes holds group.flagged in order.
-	flaggedIndexes []uint32
-	assignments    []*wire.ShardAssignment
+	// workerByID refers to the workers by their index plus one. The first call of findWorker builds it.
+	workerByID slab.Index
+	// These hold group.flagged and group.irregular in order.
+	flaggedIndexes, irregularIndexes []uint32
+	assignments                      []*wire.ShardAssignment
 	// The round may make budget more assignments, start moveBudget more moves and add claimBudget more claims.
 	budget, moveBudget, claimBudget int
-	// isDecided holds the shards that have an assignment in this round, or an effective pin.
-	isDecided map[uint32]bool
+	// decided holds the shards that have an assignment in this round, or an effective pin.
+	decided shardSet
 	// isWithholding says that a starting group has left shards for the workers that are yet to join.
 	isWithholding bool
 }
 
-// planRound returns at most budget assignments, the most urgent first.
-func planRound(g *group, budget int) []*wire.ShardAssignment {
-	r := newRound(g, budget)
+// assignmentsPerWorker spreads the cost of a round, which visits every worker, over enough assignments. It also is how
+// many shards of a large backlog reach a worker in one packet.
+const assignmentsPerWorker = 8
+
+// planRound returns the most urgent assignments first. Their limit is minBudget, or more in a large group.
+func planRound(g *group, minBudget int) []*wire.ShardAssignment {
+	r := newRound(g, minBudget)
 	for _, step := range []func(){
 		r.resolvePreparations, r.suspendFailing, r.applyPins, r.assignUnowned, r.evictIneligible, r.prepareForCrashes,
 		r.revokeSurplus, r.moveFailed, r.enforceShardLimit, r.queueBehindExternalHolders, r.rebalance, r.forgetFailures,
 	} {
-		if r.budget > 0 {
+		if stepStart := len(r.assignments); r.budget > 0 {
 			step()
+			groupByReceiver(r.assignments[stepStart:])
 		}
 	}
 	return r.assignments
 }
 
-func newRound(g *group, budget int) *round {
+// groupByReceiver puts the assignments of each worker into one command, if they need several commands in all.
+func groupByReceiver(assignments []*wire.ShardAssignment) {
+	if len(assignments) <= wire.MaxAssignmentsPerCommand {
+		return
+	}
+	// The position keeps the order of equal receivers, at less cost than a stable sort.
+	type sortKey struct {
+		sessionID uint64
+		position  int
+	}
+	keys, unsorted := make([]sortKey, len(assignments)), slices.Clone(assignments)
+	for position, assignment := range assignments {
+		keys[position] = sortKey{assignment.SessionId, position}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		return cmp.Or(cmp.Compare(a.sessionID, b.sessionID), a.position-b.position)
+	})
+	for position, key := range keys {
+		assignments[position] = unsorted[key.position]
+	}
+}
+
+func newRound(g *group, minBudget int) *round {
 	g.workerBuffer = slices.Grow(g.workerBuffer[:0], len(g.Workers))
 	r := &round{
-		group: g, workers: g.workerBuffer[:len(g.Workers)], flaggedIndexes: slices.Sorted(maps.Keys(g.flagged)),
-		budget: budget, moveBudget: int(g.GetMoveLimit()), claimBudget: g.FreeClaimCount,
-		isDecided: map[uint32]bool{}, sessionIDs: make([]uint64, len(g.Workers)),
+		group: g, workers: g.workerBuffer[:len(g.Workers)],
+		flaggedIndexes: g.flagged.listIndexes(), irregularIndexes: g.irregular.listIndexes(),
+		moveBudget: int(g.GetMoveLimit()), claimBudget: g.FreeClaimCount,
 	}
+	r.budget = max(minBudget, assignmentsPerWorker*len(r.workers)+len(r.flaggedIndexes))
 	r.initializeWorkers()
 	for _, index := range r.flaggedIndexes {
 		s := g.getShard(index)
@@ -96,7 +126,7 @@ func (r *round) initializeWorkers() {
 	var newestJoinedAt time.Duration
 	for index := range r.workers {
 		w := &r.workers[index]
-		*w, r.sessionIDs[index] = worker{WorkerView: &r.Workers[index]}, r.Workers[index].SessionID
+		*w = worker{WorkerView: &r.Workers[index]}
 		w.candidates = r.sets[setKey{w.SessionID, active}]
 		w.shardCount, w.load = len(w.candidates), len(w.candidates)+r.extraCosts[w.SessionID]
 		w.health, w.capacity = w.classifyHealth(), min(r.ShardLimit-w.ClaimCount, w.FreeClaimCount)
@@ -116,23 +146,30 @@ func (r *round) initializeWorkers() {
 	for index := range r.workers {
 		w := &r.workers[index]
 		w.maxPreferredLoad = max(maxPreferredShares*totalCost*w.Weight/max(totalWeight, 1), 1)
-		w.generation = int((newestJoinedAt - w.JoinedAt) / max(r.RebalanceDelay, 1))
+		w.generation = uint32(min((newestJoinedAt-w.JoinedAt)/max(r.RebalanceDelay, 1), math.MaxUint32))
 	}
 }
 
 // findWorker returns a worker outside the group if there is none with sessionID, such as for 0.
 func (r *round) findWorker(sessionID uint64) *worker {
-	index, found := slices.BinarySearch(r.sessionIDs, sessionID)
-	if !found {
+	if cap(r.workerByID) == 0 {
+		r.workerByID = slab.BuildIndex(len(r.Workers), func(reference slab.Reference) (uint32, bool) {
+			return slab.HashKey(r.Workers[reference-1].SessionID), true
+		})
+	}
+	found := r.workerByID.Find(slab.HashKey(sessionID), func(reference slab.Reference) bool {
+		return r.Workers[reference-1].SessionID == sessionID
+	})
+	if found == slab.None {
 		return &worker{WorkerView: &absentWorker}
 	}
-	return &r.workers[index]
+	return &r.workers[found-1]
 }
 
 func (r *round) addAssignment(assignment *wire.ShardAssignment) {
 	assignment.Sequencer = r.getShard(assignment.Index).Sequencer
 	r.assignments = append(r.assignments, assignment)
-	r.isDecided[assignment.Index] = true
+	r.decided.add(assignment.Index)
 	r.budget--
 }
 
@@ -162,21 +199,22 @@ func (r *round) move(index uint32, donor, receiver *worker, reason wire.Event_Ca
 	r.assign(index, receiver, reason)
 }
 
-func (r *round) canDecide(index uint32) bool { return r.budget > 0 && !r.isDecided[index] }
+func (r *round) canDecide(index uint32) bool { return r.budget > 0 && !r.decided.contains(index) }
 
 // canMove reports whether the budgets allow an assignment of the shard that is subject to MaxConcurrentMoves.
 func (r *round) canMove(index uint32) bool {
 	return r.canDecide(index) && (r.moveBudget > 0 || !r.getShard(index).needsRevocation())
 }
 
-func (r *round) newReceiverHeap(compare func(a, b *worker) int, worstHealth health) *workerHeap {
-	return newWorkerHeap(r.workers, compare, func(w *worker) bool { return w.health <= worstHealth })
+func (r *round) newReceiverHeap(getPriority func(*worker) priority, worstHealth health) *workerHeap {
+	return newWorkerHeap(r.workers, getPriority, func(w *worker) bool { return w.health <= worstHealth })
 }
 
 // popReceiver removes the best worker that can take a shard from receivers, or returns nil. A session has only one
 // claim on a lock, so the owner cannot be its own successor.
 func (r *round) popReceiver(receivers *workerHeap, index uint32) *worker {
-	return r.popReceiverExcept(receivers, func(w *worker) bool { return w.SessionID == r.getShard(index).Owner })
+	ownerID := r.getShard(index).Owner
+	return r.popReceiverExcept(receivers, func(w *worker) bool { return ownerID != 0 && w.SessionID == ownerID })
 }
 
 func (r *round) popReceiverExcept(receivers *workerHeap, isExcluded func(*worker) bool) *worker {
