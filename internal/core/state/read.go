@@ -92,6 +92,8 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMut
 		return m.listSessions(operation.ListSessions, caller)
 	case *wire.Request_GetSession:
 		return m.getSession(operation.GetSession.SessionId, caller)
+	case *wire.Request_ListShards:
+		return m.listShards(operation.ListShards), nil
 	case *wire.Request_ListAcls:
 		return &wire.Response{
 			Revision: m.Position().Revision, Result: &wire.Response_Acls{Acls: m.acl.GetCurrent().ListRules(caller)},

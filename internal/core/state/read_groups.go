@@ -24,6 +24,17 @@ func (m *Machine) DescribeGroups() []*wire.GroupInfo {
 	return m.groups.DescribeAll()
 }
 
+func (m *Machine) listShards(request *wire.ListShards) *wire.Response {
+	m.mutex.RLock()
+	page, err := m.groups.CopyShardPage(request)
+	response := &wire.Response{Revision: m.tx.Header.Revision, Error: err}
+	m.mutex.RUnlock()
+	if err == nil {
+		response.Result = &wire.Response_Shards{Shards: page.Describe()}
+	}
+	return response
+}
+
 // HasShardWorkers reports whether any group has a worker. It does not wait for Apply.
 func (m *Machine) HasShardWorkers() bool { return m.groups.HasWorkers() }
 
@@ -38,15 +49,20 @@ func (m *Machine) AppendGroupVersions(versions []GroupVersion) []GroupVersion {
 // It calls setShard for every shard that has changed since the previous call, and for some others. It returns false
 // if the group is absent or its locks are still being scanned.
 func (m *Machine) UpdateGroupView(view *GroupView, setShard func(index uint32, shard ShardView)) bool {
+	var changes []groups.ShardChange
 	for hasShards, isAvailable, isComplete := false, true, false; ; {
 		m.mutex.RLock()
 		if !hasShards {
-			hasShards, isAvailable = m.groups.StepView(view, setShard)
+			hasShards, isAvailable = m.groups.StepView(view, &changes)
 		}
 		if hasShards {
 			isComplete, isAvailable = m.groups.StepWorkerViews(view)
 		}
 		m.mutex.RUnlock()
+		for index := range changes {
+			setShard(changes[index].Index, changes[index].ShardView)
+		}
+		changes = changes[:0]
 		if isComplete || !isAvailable {
 			return isAvailable
 		}

@@ -47,7 +47,7 @@ func (t *Table) assignShard(g *group, assignment *wire.ShardAssignment) (hasEffe
 // replaceSuccessor executes the actions MOVE and PREPARE. owner may be nil.
 func (t *Table) replaceSuccessor(g *group, owner *worker, assignment *wire.ShardAssignment) (hasEffect bool) {
 	index, isPreparation := assignment.Index, assignment.Action == wire.ShardAssignment_PREPARE
-	previous, target := g.successors[index], g.findWorker(assignment.SessionId)
+	previous, target := g.getClaims(index).successor, g.findWorker(assignment.SessionId)
 	if assignment.SessionId != 0 &&
 		(target == nil || target == owner || target == previous || !t.canReceiveShard(target, index)) {
 		return false
@@ -73,14 +73,17 @@ func (t *Table) replaceSuccessor(g *group, owner *worker, assignment *wire.Shard
 
 // removeSuccessor requires that the shard has one.
 func (t *Table) removeSuccessor(g *group, index uint32) {
-	waiter, _ := t.locks.FindClaim(t.findShardLock(g, index), g.successors[index].session)
+	waiter, _ := t.locks.FindClaim(t.findShardLock(g, index), g.getClaims(index).successor.session)
 	t.locks.RemoveClaim(waiter, wire.Event_ACQUIRE_CANCELLED)
 }
 
 // findShardOwner returns the sequencer of a shard's holder, or 0, and the holder if it is a worker.
 func (t *Table) findShardOwner(g *group, index uint32) (owner *worker, sequencer uint64) {
+	if claims := g.getClaims(index); claims.owner != nil {
+		return claims.owner, claims.sequencer
+	}
 	if holder := t.findShardHolder(g, index); holder != nil {
-		return t.findClaimant(g, holder), holder.Sequencer
+		return nil, holder.Sequencer
 	}
 	return nil, 0
 }

@@ -53,7 +53,7 @@ func (t *Table) RecordTransition(change locks.Transition) {
 	if w != nil {
 		w.addClaim(index, c)
 		if c.Sequencer != 0 {
-			t.setPreparation(g, index, preparation{})
+			t.setPreparation(w, index, preparation{})
 			t.announceGrant(w, index, c.Sequencer, cause)
 		}
 	}
@@ -101,27 +101,32 @@ func (t *Table) getClaimantName(w *worker, c *locks.Claim) string {
 
 // addClaim records a new claim, or the grant of a waiter.
 func (w *worker) addClaim(index uint32, c *locks.Claim) {
-	if w.group.successors[index] == w {
-		delete(w.group.successors, index)
+	claims := w.group.getClaims(index)
+	if claims.successor == w {
+		claims.successor = nil
 	} else {
 		w.claimCount++
 		w.group.blocks[index/ShardsPerBlock].workerClaimCount++
 	}
 	if c.Sequencer == 0 {
-		w.group.successors[index] = w
+		claims.successor = w
 	} else {
 		w.heldCount++
-		w.group.setOwnerSession(index, w.session)
+		claims.owner, claims.sequencer = w, c.Sequencer
 	}
+	w.group.setClaims(index, claims)
 }
 
 func (t *Table) removeWorkerClaim(w *worker, index uint32, c *locks.Claim, cause wire.Event_Cause) {
+	claims := w.group.getClaims(index)
 	if c.Sequencer == 0 {
-		delete(w.group.successors, index)
+		claims.successor = nil
+		w.group.setClaims(index, claims)
 		t.cancelPreparation(w, index, cause)
 	} else {
 		w.heldCount--
-		w.group.setOwnerSession(index, slab.None)
+		claims.owner, claims.sequencer = nil, 0
+		w.group.setClaims(index, claims)
 		t.setGrantStatus(w.group, index, grantStatus{})
 	}
 	w.claimCount--

@@ -24,6 +24,9 @@ func (t *Table) Load() error {
 			if w := t.findClaimant(g, c); w != nil {
 				t.reserveBlocks(g, index+1)
 				w.addClaim(index, c)
+				if c.Sequencer == 0 && g.getClaims(index).preparation.Revision != 0 {
+					w.preparationCount++
+				}
 			}
 			t.refreshShard(g, index, c.Lock, nil)
 		}
@@ -61,7 +64,7 @@ func (t *Table) loadGroupRecord(key, value []byte) error {
 	case tagGrant:
 		g.grants[uint32(number)] = decodeGrantStatus(&record)
 	case tagPreparation:
-		g.preparations[uint32(number)] = decodePreparation(&record)
+		return t.loadPreparation(g, number, &record)
 	case tagShardSettings:
 		g.shardSettings[uint32(number)] = decodeShardSettings(&record)
 		t.shardSettingsCount++
@@ -85,4 +88,14 @@ func (t *Table) loadGroupRecord(key, value []byte) error {
 		t.insertWorker(w)
 	}
 	return record.GetError("group record")
+}
+
+func (t *Table) loadPreparation(g *group, index uint64, record *codec.Decoder) error {
+	if index >= wire.MaxShardCount {
+		return fmt.Errorf("%w: group %q has a preparation of shard %d", kv.ErrCorrupt, g.path, index)
+	}
+	t.reserveBlocks(g, uint32(index)+1)
+	g.setClaims(uint32(index), workerClaims{preparation: decodePreparation(record)})
+	g.preparationCount++
+	return record.GetError("preparation")
 }

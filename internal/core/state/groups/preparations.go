@@ -30,8 +30,19 @@ func decodePreparation(record *codec.Decoder) (p preparation) {
 	return p
 }
 
-func (t *Table) setPreparation(g *group, index uint32, p preparation) {
-	storeShardRecord(t, g, tagPreparation, g.preparations, index, p)
+func (t *Table) setPreparation(successor *worker, index uint32, p preparation) {
+	g := successor.group
+	claims := g.getClaims(index)
+	if claims.preparation == p {
+		return
+	}
+	key := t.buildGroupNumberKey(g, tagPreparation, uint64(index))
+	countChange := uint32(replaceRecord(t, key, claims.preparation, p))
+	g.preparationCount += countChange
+	successor.preparationCount += countChange
+	claims.preparation = p
+	g.setClaims(index, claims)
+	t.markShardChanged(g, index)
 }
 
 // beginPreparation follows the event with which successor has become a waiter.
@@ -39,7 +50,7 @@ func (t *Table) beginPreparation(successor *worker, index uint32, reason wire.Ev
 	if successor.prepares {
 		t.emitWorkerEvent(wire.Event_SHARD_PREPARE, reason, successor, index, 0)
 	}
-	t.setPreparation(successor.group, index, preparation{
+	t.setPreparation(successor, index, preparation{
 		Revision: t.tx.Header.Revision, Reason: reason, StartedAt: t.tx.Header.LeaseClock,
 		IsPrepared: !successor.prepares,
 	})
@@ -47,10 +58,10 @@ func (t *Table) beginPreparation(successor *worker, index uint32, reason wire.Ev
 
 // cancelPreparation follows the event with which successor has left the queue without a grant.
 func (t *Table) cancelPreparation(successor *worker, index uint32, cause wire.Event_Cause) {
-	if successor.group.preparations[index].Revision != 0 && successor.prepares {
+	if successor.group.getClaims(index).preparation.Revision != 0 && successor.prepares {
 		t.emitWorkerEvent(wire.Event_SHARD_PREPARE_CANCELLED, cause, successor, index, 0)
 	}
-	t.setPreparation(successor.group, index, preparation{})
+	t.setPreparation(successor, index, preparation{})
 }
 
 func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *logwire.Caller) *wire.Error {
@@ -62,14 +73,14 @@ func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *log
 	}
 	g := w.group
 	for _, report := range request.Preparations {
-		current := g.preparations[report.Index]
-		switch {
-		case g.successors[report.Index] != w || current.Revision != report.Revision || current.IsPrepared:
+		claims := g.getClaims(report.Index)
+		switch current := claims.preparation; {
+		case claims.successor != w || current.Revision != report.Revision || current.IsPrepared:
 		case report.Failure != "":
 			t.failPreparation(w, report.Index, report.Failure)
 		default:
 			current.IsPrepared = true
-			t.setPreparation(g, report.Index, current)
+			t.setPreparation(w, report.Index, current)
 		}
 	}
 	return nil
@@ -83,7 +94,7 @@ func (t *Table) failPreparation(successor *worker, index uint32, message string)
 // resolvePreparation executes the actions REVOKE, CANCEL and TIME_OUT. owner may be nil.
 func (t *Table) resolvePreparation(g *group, owner *worker, assignment *wire.ShardAssignment) (hasEffect bool) {
 	index := assignment.Index
-	current, successor := g.preparations[index], g.successors[index]
+	current, successor := g.getClaims(index).preparation, g.getClaims(index).successor
 	// The owner keeps a shard whose move can wait, if the successor would not be granted it.
 	keepsOwner := t.locks.AreGrantsDeferred() &&
 		(current.Reason == wire.Event_REBALANCE || current.Reason == wire.Event_SHARD_PINNED)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
-	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -16,7 +15,7 @@ import (
 // maxWorkerPageBytes ends a page of workers early. The cordons and pins add at most 1.3 MiB, so the page fits a frame.
 const maxWorkerPageBytes = 2 << 20
 
-// AnswerRead sets the result of response, or returns an error.
+// AnswerRead sets the result of response, or returns an error. ListShards needs CopyShardPage instead.
 func (t *Table) AnswerRead(r *wire.Request, caller *logwire.Caller, response *wire.Response) *wire.Error {
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_ListGroups:
@@ -24,8 +23,6 @@ func (t *Table) AnswerRead(r *wire.Request, caller *logwire.Caller, response *wi
 		return nil
 	case *wire.Request_GetGroup:
 		return t.getGroup(operation.GetGroup, response)
-	case *wire.Request_ListShards:
-		return t.listShards(operation.ListShards, response)
 	case *wire.Request_GetWorkerShards:
 		return t.getWorkerShards(operation.GetWorkerShards, response)
 	default:
@@ -58,12 +55,13 @@ func (t *Table) describeGroup(g *group) *wire.GroupInfo {
 	}
 	t.countShardStates(g, info)
 	info.Starting = len(g.workers) > 0 && now < g.StartEndsAt && info.UnownedCount > 0
-	for _, status := range g.grants {
+	info.PreparingCount = g.preparationCount
+	for index, status := range g.grants {
 		info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
 		info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(now, g.ReleaseTimeout)))
-	}
-	for index := range g.preparations {
-		info.PreparingCount += uint32(codec.EncodeBool(!g.grants[index].IsRevoked))
+		if status.IsRevoked && g.getClaims(index).preparation.Revision != 0 {
+			info.PreparingCount--
+		}
 	}
 	for _, w := range g.workers {
 		info.FailingWorkerCount += uint32(codec.EncodeBool(now < w.failingUntil || t.isInCrashBackoff(w)))
@@ -120,7 +118,7 @@ func (t *Table) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo 
 		}
 		info := &wire.WorkerInfo{
 			SessionId: w.sessionID, Name: w.name, Host: w.host, Labels: slices.Clone(w.labels), Weight: w.weight,
-			Value:      []byte(w.value),
+			Value: []byte(w.value), PreparingCount: w.preparationCount,
 			ShardCount: w.heldCount, Cost: uint64(w.heldCount), JoinedAtUnixUs: w.joinedAtUnixUs,
 			Cordoned: isCordoned(w), Leaving: w.isLeaving, Unresponsive: t.isUnresponsive(w.session),
 			Failing: t.tx.Header.LeaseClock < w.failingUntil, FailureCount: w.failureCount, LastFailure: w.lastFailure,
@@ -137,24 +135,23 @@ func (t *Table) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo 
 // countIrregularClaims adds the costs, moves and preparations of g to infos, which describes the first of workers. It
 // visits the stored records of shards, because the workers of one page can hold all shards.
 func (t *Table) countIrregularClaims(g *group, workers []*worker, infos []*wire.WorkerInfo) {
-	infoBySession := make(map[slab.Reference]*wire.WorkerInfo, len(infos))
+	infoByWorker := make(map[*worker]*wire.WorkerInfo, len(infos))
 	for index, info := range infos {
-		infoBySession[workers[index].session] = info
+		infoByWorker[workers[index]] = info
 	}
 	for index, settings := range g.shardSettings {
-		if info := infoBySession[g.getOwnerSession(index)]; info != nil {
+		if info := infoByWorker[g.getClaims(index).owner]; info != nil {
 			info.Cost += uint64(settings.ExtraCost)
 		}
 	}
 	for index, status := range g.grants {
-		if info := infoBySession[g.getOwnerSession(index)]; info != nil {
+		claims := g.getClaims(index)
+		if info := infoByWorker[claims.owner]; info != nil {
 			info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
 			info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout)))
 		}
-	}
-	for index := range g.preparations {
-		if successor := g.successors[index]; successor != nil && infoBySession[successor.session] != nil {
-			infoBySession[successor.session].PreparingCount += uint32(codec.EncodeBool(!g.grants[index].IsRevoked))
+		if info := infoByWorker[claims.successor]; info != nil && status.IsRevoked {
+			info.PreparingCount -= uint32(codec.EncodeBool(claims.preparation.Revision != 0))
 		}
 	}
 }

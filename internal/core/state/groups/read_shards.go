@@ -1,7 +1,6 @@
 package groups
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -24,10 +23,29 @@ func (t *Table) iterateWorkerClaims(w *worker) iter.Seq2[uint32, *locks.Claim] {
 	}
 }
 
-func (t *Table) listShards(request *wire.ListShards, response *wire.Response) *wire.Error {
+// ShardPage is a copy of the shards that answer a ListShards. Routers load all pages of a group at once, so the
+// response is built from this copy while entries are being applied.
+type ShardPage struct {
+	shards        []listedShard
+	shardCount    uint32
+	nextPageToken string
+}
+
+type listedShard struct {
+	// Of the workers in workerClaims, Describe reads only the fields that never change.
+	workerClaims
+	index, extraCost   uint32
+	state              wire.ShardOwner_State
+	revocationReason   wire.Event_Cause
+	isRevoked, isStuck bool
+	lastFailure        string
+}
+
+// CopyShardPage reads the page of request.
+func (t *Table) CopyShardPage(request *wire.ListShards) (*ShardPage, *wire.Error) {
 	g, firstIndex, err := t.findGroupPage(request.Path, request.PageToken)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isListed := func(index uint32, state wire.ShardOwner_State, isHeld bool) bool {
 		switch request.Filter {
@@ -39,47 +57,69 @@ func (t *Table) listShards(request *wire.ListShards, response *wire.Response) *w
 			return isHeld
 		}
 	}
-	page, remainingLookups := &wire.ShardList{ShardCount: g.ShardCount}, codec.GetPageSize(request.PageSize)
+	remainingLookups := codec.GetPageSize(request.PageSize)
+	page := &ShardPage{shardCount: g.ShardCount}
+	page.shards = make([]listedShard, 0, min(remainingLookups, int(g.getIndexLimit())))
 	for index := range t.iterateCandidates(g, request.Filter, uint32(min(firstIndex, wire.MaxShardCount))) {
 		state, isUnscanned := t.getIrregularState(g, index), g.scannedCount <= index && index < g.ShardCount
 		if !isUnscanned && !isListed(index, state, g.isHeld(index)) {
 			continue
 		}
 		if remainingLookups == 0 {
-			page.NextPageToken = strconv.FormatUint(uint64(index), 10)
+			page.nextPageToken = strconv.FormatUint(uint64(index), 10)
 			break
 		}
 		remainingLookups--
-		shard := t.describeShard(g, index, state)
-		if isListed(index, state, shard.Sequencer != 0) {
-			page.Owners = append(page.Owners, shard)
+		if shard := t.copyShard(g, index, state); isListed(index, state, shard.owner != nil) {
+			page.shards = append(page.shards, shard)
 		}
 	}
-	response.Result = &wire.Response_Shards{Shards: page}
-	return nil
+	return page, nil
 }
 
-// describeShard takes the result of getIrregularState. From ShardCount on, it omits a holder that is not a worker.
-func (t *Table) describeShard(g *group, index uint32, state wire.ShardOwner_State) *wire.ShardOwner {
+// copyShard takes the result of getIrregularState. A holder that is not a worker appears as one below ShardCount, and
+// is omitted from there on.
+func (t *Table) copyShard(g *group, index uint32, state wire.ShardOwner_State) listedShard {
 	status := g.grants[index]
-	shard := &wire.ShardOwner{
-		Index: index, State: state, Cost: 1 + g.shardSettings[index].ExtraCost,
-		LastFailure: g.shardFailures[index].message,
-		Revoked:     status.IsRevoked, Stuck: status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout),
-		MoveReason: cmp.Or(status.RevocationReason, g.preparations[index].Reason),
+	shard := listedShard{
+		workerClaims: g.getClaims(index), index: index, state: state, extraCost: g.shardSettings[index].ExtraCost,
+		lastFailure: g.shardFailures[index].message, revocationReason: status.RevocationReason,
+		isRevoked: status.IsRevoked, isStuck: status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout),
 	}
-	if successor := g.successors[index]; successor != nil {
-		shard.NextWorkerName = successor.name
-	}
-	holder := t.findShardHolder(g, index)
-	if holder == nil || index >= g.ShardCount && t.findClaimant(g, holder) == nil {
-		shard.State = max(state, wire.ShardOwner_UNOWNED)
+	if shard.owner != nil {
 		return shard
 	}
-	shard.SessionId, shard.Sequencer = t.sessions.Get(holder.Session).ID, holder.Sequencer
-	shard.WorkerName, shard.Value = t.getClaimantName(t.findClaimant(g, holder), holder),
-		bytes.Clone(t.locks.GetValue(holder))
+	if holder := t.findShardHolder(g, index); holder != nil && index < g.ShardCount {
+		shard.sequencer, shard.owner = holder.Sequencer, &worker{
+			sessionID: t.sessions.Get(holder.Session).ID, name: t.getClaimantName(nil, holder),
+			value: string(t.locks.GetValue(holder)),
+		}
+	} else {
+		shard.state = max(state, wire.ShardOwner_UNOWNED)
+	}
 	return shard
+}
+
+// Describe returns the result of the read. It is safe for concurrent use with entries.
+func (p *ShardPage) Describe() *wire.ShardList {
+	owners := make([]wire.ShardOwner, len(p.shards))
+	list := &wire.ShardList{ShardCount: p.shardCount, NextPageToken: p.nextPageToken}
+	list.Owners = slices.Grow(list.Owners, len(owners))
+	for position := range p.shards {
+		shard, owner := &p.shards[position], &owners[position]
+		owner.Index, owner.State, owner.Cost = shard.index, shard.state, 1+shard.extraCost
+		owner.Revoked, owner.Stuck, owner.LastFailure = shard.isRevoked, shard.isStuck, shard.lastFailure
+		owner.MoveReason = cmp.Or(shard.revocationReason, shard.preparation.Reason)
+		if shard.successor != nil {
+			owner.NextWorkerName = shard.successor.name
+		}
+		if w := shard.owner; w != nil {
+			owner.SessionId, owner.Sequencer, owner.WorkerName = w.sessionID, shard.sequencer, w.name
+			owner.Value = append(owner.Value, w.value...)
+		}
+		list.Owners = append(list.Owners, owner)
+	}
+	return list
 }
 
 func (t *Table) getWorkerShards(request *wire.GetWorkerShards, response *wire.Response) *wire.Error {
@@ -99,7 +139,7 @@ func (t *Table) getWorkerShards(request *wire.GetWorkerShards, response *wire.Re
 		if c.Sequencer != 0 {
 			result.Grants = append(result.Grants,
 				&wire.ShardGrant{Index: index, Sequencer: c.Sequencer, Revoked: g.grants[index].IsRevoked})
-		} else if revision := g.preparations[index].Revision; revision != 0 && w.prepares {
+		} else if revision := g.getClaims(index).preparation.Revision; revision != 0 && w.prepares {
 			result.Preparations = append(result.Preparations, &wire.ShardPreparation{Index: index, Revision: revision})
 		}
 	}

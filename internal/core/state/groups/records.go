@@ -126,29 +126,39 @@ type indexedRecord interface {
 	appendEncoded(buffer []byte) []byte
 }
 
-// storeIndexedRecord sets records[index] and its record at key, and returns by how much len(records) has changed. It
-// encodes the previous record again, which is far cheaper than its lookup.
+// replaceRecord changes the record at key from previous to another, and returns by how much the number of records has
+// changed. It encodes previous again, which is far cheaper than its lookup.
+func replaceRecord[Record indexedRecord](t *Table, key []byte, previous, record Record) (countChange int) {
+	var zero Record
+	previousHash := codec.AbsentRecord
+	if previous != zero {
+		t.value = previous.appendEncoded(t.value[:0])
+		previousHash, countChange = codec.HashRecord(key, t.value), -1
+	}
+	if record == zero {
+		t.tx.Writes.Remove(key, previousHash)
+		return countChange
+	}
+	t.value = record.appendEncoded(t.value[:0])
+	t.tx.Writes.Replace(key, t.value, previousHash)
+	return countChange + 1
+}
+
+// storeIndexedRecord sets records[index] and its record at key, and returns by how much len(records) has changed.
 func storeIndexedRecord[Record indexedRecord](
 	t *Table, records map[uint32]Record, index uint32, key []byte, record Record,
 ) int {
 	var zero Record
-	previous, previousHash, previousCount := records[index], codec.AbsentRecord, len(records)
-	if previous == record {
+	previous := records[index]
+	switch record {
+	case previous:
 		return 0
-	}
-	if previous != zero {
-		t.value = previous.appendEncoded(t.value[:0])
-		previousHash = codec.HashRecord(key, t.value)
-	}
-	if record == zero {
+	case zero:
 		delete(records, index)
-		t.tx.Writes.Remove(key, previousHash)
-	} else {
+	default:
 		records[index] = record
-		t.value = record.appendEncoded(t.value[:0])
-		t.tx.Writes.Replace(key, t.value, previousHash)
 	}
-	return len(records) - previousCount
+	return replaceRecord(t, key, previous, record)
 }
 
 // storeShardRecord is storeIndexedRecord for the map of g whose records have tag.

@@ -24,24 +24,29 @@ func (g *group) isHeld(index uint32) bool {
 	return g.blocks[index/ShardsPerBlock].held&getShardBit(index) != 0
 }
 
-// getOwnerSession returns slab.None unless a worker holds the shard.
-func (g *group) getOwnerSession(index uint32) slab.Reference {
-	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].owners == nil {
-		return slab.None
+func (g *group) getClaims(index uint32) workerClaims {
+	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].claims == nil {
+		return workerClaims{}
 	}
-	return g.blocks[index/ShardsPerBlock].owners[index%ShardsPerBlock]
+	return g.blocks[index/ShardsPerBlock].claims.shards[index%ShardsPerBlock]
 }
 
-func (g *group) setOwnerSession(index uint32, owner slab.Reference) {
-	block := &g.blocks[index/ShardsPerBlock]
-	if block.owners == nil {
-		block.owners = new([ShardsPerBlock]slab.Reference)
+func (g *group) setClaims(index uint32, claims workerClaims) {
+	block, ownerSession := &g.blocks[index/ShardsPerBlock], slab.None
+	if block.claims == nil {
+		block.claims = new(blockClaims)
 	}
-	block.owners[index%ShardsPerBlock] = owner
+	if claims.owner != nil {
+		ownerSession = claims.owner.session
+	}
+	block.claims.shards[index%ShardsPerBlock], block.claims.ownerSessions[index%ShardsPerBlock] = claims, ownerSession
 }
 
 func (t *Table) hasUnresponsiveOwner(g *group, index uint32) bool {
-	owner := g.getOwnerSession(index)
+	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].claims == nil {
+		return false
+	}
+	owner := g.blocks[index/ShardsPerBlock].claims.ownerSessions[index%ShardsPerBlock]
 	return owner != slab.None && t.isUnresponsive(owner)
 }
 
@@ -140,10 +145,10 @@ func (t *Table) newUnservedFinder(g *group) *unservedFinder {
 // findCandidates returns the bits of the unserved shards of a block, and possibly of disabled and removed ones.
 func (f *unservedFinder) findCandidates(block *shardBlock, blockIndex uint32) uint64 {
 	candidates := ^block.held | f.failingByBlock[blockIndex]
-	if len(f.isUnresponsive) == 0 || block.owners == nil {
+	if len(f.isUnresponsive) == 0 || block.claims == nil {
 		return candidates
 	}
-	for offset, owner := range block.owners {
+	for offset, owner := range &block.claims.ownerSessions {
 		if int(owner) < len(f.isUnresponsive) && f.isUnresponsive[owner] {
 			candidates |= 1 << offset
 		}

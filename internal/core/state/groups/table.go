@@ -118,16 +118,15 @@ type group struct {
 	cordons       map[string]bool
 	pins          map[uint32]string
 	grants        map[uint32]grantStatus
-	preparations  map[uint32]preparation
 	shardSettings map[uint32]shardSettings
 	shardFailures map[uint32]shardFailure
 
-	// successors holds the worker that waits for a shard. It is derived from the claims.
-	successors map[uint32]*worker
-	// The remaining fields serve reads, the planner and getChargedShardCount. blocks covers every claim of a worker
-	// and, between entries, every shard. From scannedCount on it can lack claims that are older than the shard.
+	// The remaining fields are derived. blocks covers every claim of a worker and, between entries, every shard.
+	// From scannedCount on it can lack the claims of other sessions that are older than the shard.
 	blocks       []shardBlock
 	scannedCount uint32
+	// preparationCount counts the preparations in blocks.
+	preparationCount uint32
 	// version is Table.version at the last change, and settingsVersion at the last invalidatePlans.
 	version, settingsVersion uint64
 }
@@ -137,12 +136,27 @@ type shardBlock struct {
 	held, external uint64
 	// workerClaimCount counts the claims of workers on the shards of the block.
 	workerClaimCount int
-	// owners holds the session of the worker that holds each shard, or slab.None. It is nil until the first grant.
-	owners *[ShardsPerBlock]slab.Reference
+	// claims is nil until the first claim of a worker.
+	claims *blockClaims
 	// These are Table.version at the block's creation, at its last change, and at that of each shard.
 	// shardVersions is nil until the first change.
 	createdVersion, version uint64
 	shardVersions           *[ShardsPerBlock]uint64
+}
+
+// blockClaims holds the claims of workers on the shards of a block, so that finding one needs no lookup of a lock.
+type blockClaims struct {
+	shards [ShardsPerBlock]workerClaims
+	// ownerSessions holds the session of each owner, or slab.None. A search for unserved shards reads only these.
+	ownerSessions [ShardsPerBlock]slab.Reference
+}
+
+// workerClaims holds the worker that holds a shard under sequencer, and the one that waits for it. Each may be nil.
+type workerClaims struct {
+	owner, successor *worker
+	sequencer        uint64
+	// preparation is the record of tagPreparation, or zero.
+	preparation preparation
 }
 
 // grantStatus is stored for a worker's grant unless it is zero.
@@ -184,14 +198,16 @@ type worker struct {
 	crashKeys crashKeys
 	// Derived from the claims.
 	claimCount, heldCount uint32
+	// preparationCount counts the preparations of the shards whose successor the worker is.
+	preparationCount uint32
 }
 
 func newGroup(path string) *group {
 	return &group{
 		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{},
-		preparations: map[uint32]preparation{}, shardSettings: map[uint32]shardSettings{},
+		shardSettings: map[uint32]shardSettings{},
 		shardFailures: map[uint32]shardFailure{}, workerByID: map[uint64]*worker{},
-		successors: map[uint32]*worker{}, GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
+		GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
 	}
 }
 
@@ -275,10 +291,8 @@ func (g *group) trimBlocks() {
 	g.blocks = slices.Delete(g.blocks, blockCount, len(g.blocks))
 	g.scannedCount = min(g.scannedCount, g.getIndexLimit())
 	if 2*blockCount < cap(g.blocks) { // Neither a slice nor a map frees memory when it shrinks.
-		g.blocks, g.successors, g.grants = slices.Clone(g.blocks), maps.Collect(maps.All(g.successors)),
-			maps.Collect(maps.All(g.grants))
-		g.preparations, g.shardFailures = maps.Collect(maps.All(g.preparations)),
-			maps.Collect(maps.All(g.shardFailures))
+		g.blocks, g.grants = slices.Clone(g.blocks), maps.Collect(maps.All(g.grants))
+		g.shardFailures = maps.Collect(maps.All(g.shardFailures))
 	}
 }
 

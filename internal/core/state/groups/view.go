@@ -100,16 +100,21 @@ func (g *group) getVersion() GroupVersion {
 	return GroupVersion{g.path, g.version, g.getIndexLimit(), g.epoch, g.settingsVersion}
 }
 
-// StepView passes a bounded number of changed shards to setShard. If no other has changed, it fills view, apart from
+// ShardChange is the new state of a shard.
+type ShardChange struct {
+	Index uint32
+	ShardView
+}
+
+// StepView appends a bounded number of changed shards to changes. If no other has changed, it fills view, apart from
 // the workers, which StepWorkerViews then appends.
 // isAvailable is false if the group is absent or its locks are still being scanned.
-func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isComplete, isAvailable bool) {
+func (t *Table) StepView(view *GroupView, changes *[]ShardChange) (isComplete, isAvailable bool) {
 	g := t.byPath[view.Path]
 	if g == nil || g.scannedCount < g.ShardCount {
 		return false, false
 	}
 	view.blockVersions = append(view.blockVersions, make([]uint64, max(len(g.blocks)-len(view.blockVersions), 0))...)
-	readCount := 0
 	for blockIndex, knownVersion := range view.blockVersions {
 		var block shardBlock // A group that was deleted and created again can have fewer blocks.
 		if blockIndex < len(g.blocks) {
@@ -118,7 +123,7 @@ func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isC
 		if block.version == knownVersion {
 			continue
 		}
-		if readCount >= maxItemsPerViewStep {
+		if len(*changes) >= maxItemsPerViewStep {
 			return false, true
 		}
 		view.blockVersions[blockIndex] = block.version
@@ -126,8 +131,7 @@ func (t *Table) StepView(view *GroupView, setShard func(uint32, ShardView)) (isC
 		for offset := range ShardsPerBlock {
 			if isReplaced || block.shardVersions[offset] > knownVersion {
 				index := uint32(blockIndex*ShardsPerBlock + offset)
-				setShard(index, t.getShardView(g, index, block))
-				readCount++
+				*changes = append(*changes, ShardChange{index, t.getShardView(g, index, block)})
 			}
 		}
 	}
@@ -139,13 +143,13 @@ func (t *Table) getShardView(g *group, index uint32, block shardBlock) ShardView
 	if index >= g.getIndexLimit() {
 		return ShardView{} // Format 4 can keep a failure of this shard, but no block would show its removal.
 	}
-	bit := getShardBit(index)
+	bit, claims := getShardBit(index), g.getClaims(index)
 	shard := ShardView{
-		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: g.preparations[index],
+		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: claims.preparation,
 		Failure: g.shardFailures[index].failureStatus, HasExternalClaim: block.external&bit != 0,
 	}
-	if successor := g.successors[index]; successor != nil {
-		shard.Successor = successor.sessionID
+	if claims.successor != nil {
+		shard.Successor = claims.successor.sessionID
 	}
 	if block.held&bit != 0 {
 		var owner *worker
