@@ -19,7 +19,10 @@ const (
 
 // segment holds the events of the revisions in (afterRevision, lastRevision].
 type segment struct {
-	events                      []*wire.Event
+	events []*wire.Event
+	// pathHashes has the hash of each event's own selector. One revision can wake a thousand watches, each of which
+	// then searches all of its events.
+	pathHashes                  []uint64
 	afterRevision, lastRevision uint64
 	sizeBytes                   int
 	// filter is a Bloom filter of the selectors that match. It lets a resuming watch skip the segment, which
@@ -41,11 +44,12 @@ func (s *segment) mayMatch(hash uint64) bool {
 	return true
 }
 
-func (s *segment) selectEvents(selector Selector, cursor uint64) (events []*wire.Event) {
+// selectEvents takes the hash of selector.
+func (s *segment) selectEvents(selector Selector, hash, cursor uint64) (events []*wire.Event) {
 	firstIndex := sort.Search(len(s.events), func(index int) bool { return s.events[index].Revision > cursor })
-	for _, event := range s.events[firstIndex:] {
-		if selector.matchesEvent(event) {
-			events = append(events, event)
+	for offset, pathHash := range s.pathHashes[firstIndex:] {
+		if (selector.Recursive || pathHash == hash) && selector.matchesEvent(s.events[firstIndex+offset]) {
+			events = append(events, s.events[firstIndex+offset])
 		}
 	}
 	return events
@@ -84,6 +88,7 @@ func (r *ring) appendEvents(open *segment, events []*wire.Event, revision uint64
 			*open = segment{afterRevision: last}
 		}
 		open.events, open.lastRevision = append(open.events, event), event.Revision
+		open.pathHashes = append(open.pathHashes, Selector{Path: event.Path, Locks: event.IsLockEvent()}.computeHash())
 	}
 	open.lastRevision = revision
 }
@@ -123,7 +128,7 @@ func (h *History) Read(selector Selector, cursor uint64) (events []*wire.Event, 
 	hash := selector.computeHash()
 	for s := h.findSegment(cursor); s != nil; s = h.findSegment(cursor) {
 		if s == &h.open || s.mayMatch(hash) {
-			return s.selectEvents(selector, cursor), s.lastRevision
+			return s.selectEvents(selector, hash, cursor), s.lastRevision
 		}
 		cursor = s.lastRevision
 	}
