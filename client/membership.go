@@ -62,12 +62,17 @@ type ShardGrant struct {
 	Preparation *ShardPreparation
 
 	membership *Membership
-	revoked    chan struct{}
+	// revocation ends when revoke is called.
+	revocation context.Context
+	revoke     context.CancelFunc
 }
 
 // Revoked returns a channel that is closed when the cell asks for the release of the shard. A grant that is
 // revoked from its start must be released without being served, because a resize may have removed its index.
-func (g *ShardGrant) Revoked() <-chan struct{} { return g.revoked }
+func (g *ShardGrant) Revoked() <-chan struct{} { return g.revocation.Done() }
+
+// AfterRevocation calls f on a goroutine of its own once the channel of Revoked is closed. Until then it needs none.
+func (g *ShardGrant) AfterRevocation(f func()) { context.AfterFunc(g.revocation, f) }
 
 // ReportFailure tells the cell and its operators that the worker cannot serve the shard. The cell revokes the shard
 // if a worker that is not failing can take it. message is shortened to 256 bytes.
@@ -237,15 +242,14 @@ func (m *Membership) applyGrant(ctx context.Context, grant *wire.ShardGrant, acc
 		}
 		m.newestSequencer = grant.GetSequencer()
 		lock.sequencer.Store(m.newestSequencer)
-		lock.shard = &ShardGrant{
-			Index: int(index), Lock: lock, Preparation: m.preparations[index], membership: m, revoked: make(chan struct{}),
-		}
+		lock.shard = &ShardGrant{Index: int(index), Lock: lock, Preparation: m.preparations[index], membership: m}
+		lock.shard.revocation, lock.shard.revoke = context.WithCancel(context.Background())
 		delete(m.preparations, index)
 		m.grants[index] = lock.shard
 		defer accept(lock.shard)
 	}
 	if current := m.grants[index]; current != nil && grant.GetRevoked() {
-		close(current.revoked)
+		current.revoke()
 		delete(m.grants, index)
 	}
 	return nil

@@ -26,11 +26,26 @@ type ShardTable struct {
 	pages []shardPage
 
 	mutex      sync.RWMutex
-	owners     map[int]ShardOwner
+	owners     ownerList
 	shardCount int
 	revision   Revision
 	// changed is closed and replaced whenever revision changes.
 	changed chan struct{}
+}
+
+// ownerList is indexed by shard. The element of a shard without an owner is nil or absent.
+type ownerList []*ShardOwner
+
+func (l *ownerList) getOwner(index int) *ShardOwner {
+	if index < 0 || index >= len(*l) {
+		return nil
+	}
+	return (*l)[index]
+}
+
+func (l *ownerList) setOwner(owner *ShardOwner) {
+	*l = append(*l, make(ownerList, max(owner.Index+1-len(*l), 0))...)
+	(*l)[owner.Index] = owner
 }
 
 // shardPage says that the shards from the previous page's endIndex to this one were read at revision.
@@ -62,8 +77,8 @@ func (c *Client) OpenShardTable(ctx context.Context, path string) (*ShardTable, 
 func (t *ShardTable) GetOwner(index int) (ShardOwner, bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if owner, isOwned := t.owners[index]; isOwned && index < t.shardCount {
-		return owner, true
+	if owner := t.owners.getOwner(index); owner != nil && index < t.shardCount {
+		return *owner, true
 	}
 	return ShardOwner{}, false
 }
@@ -150,20 +165,20 @@ func (t *ShardTable) followWatch(ctx context.Context, watcher *Watcher) error {
 
 // load replaces the table by a listing. An absent group is empty as of cursor, after which the watch continues.
 func (t *ShardTable) load(ctx context.Context, cursor Revision) error {
-	owners, shardCount := map[int]ShardOwner{}, 0
+	owners, shardCount := ownerList{}, 0
 	t.pages = nil
 	for pageToken := ""; pageToken != "" || t.pages == nil; {
 		page, pageShardCount, err := t.client.readShardPage(ctx, &wire.ListShards{Path: t.path, PageToken: pageToken})
 		if errors.Is(err, ErrNotFound) {
-			owners, t.pages, page.Revision = map[int]ShardOwner{}, nil, cursor
+			owners, t.pages, page.Revision = nil, nil, cursor
 		} else if err != nil {
 			return err
 		}
 		if t.pages == nil {
 			shardCount = pageShardCount
 		}
-		for _, owner := range page.Entries {
-			owners[owner.Index] = owner
+		for position := range page.Entries {
+			owners.setOwner(&page.Entries[position])
 		}
 		pageToken = page.NextPageToken
 		endIndex, _ := strconv.Atoi(pageToken)
@@ -191,13 +206,15 @@ func (t *ShardTable) applyEvents(events []Event) (isResized bool) {
 			return true
 		case event.Path != wire.GetShardPath(t.path, uint32(event.ShardIndex)): // Other locks and groups can lie below a shard.
 		case event.Type == LockAcquired:
-			revision, t.owners[event.ShardIndex] = event.Revision, ShardOwner{
+			revision = event.Revision
+			t.owners.setOwner(&ShardOwner{
 				Index: event.ShardIndex, SessionID: event.SessionID, WorkerName: event.WorkerName, Sequencer: event.Sequencer,
 				Value: append([]byte(nil), event.Value...),
+			})
+		case event.Type == LockReleased:
+			if owner := t.owners.getOwner(event.ShardIndex); owner != nil && owner.Sequencer == event.Sequencer {
+				revision, t.owners[event.ShardIndex] = event.Revision, nil
 			}
-		case event.Type == LockReleased && t.owners[event.ShardIndex].Sequencer == event.Sequencer:
-			revision = event.Revision
-			delete(t.owners, event.ShardIndex)
 		}
 	}
 	return false

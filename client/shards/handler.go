@@ -84,14 +84,8 @@ func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) e
 	case <-grant.Revoked():
 		cancel(ErrRevoked)
 	default:
+		grant.AfterRevocation(func() { cancel(ErrRevoked) })
 	}
-	go func() {
-		select {
-		case <-grant.Revoked():
-			cancel(ErrRevoked)
-		case <-ctx.Done():
-		}
-	}()
 	lock := grant.Lock
 	shard := Shard{
 		Index: grant.Index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session, grant: grant,
