@@ -24,6 +24,7 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 	config, addresses := &s.config, s.directory.own
 	voters := maps.Clone(config.Peers)
 	delete(voters, config.Name)
+	e.directory.EnlargeWriteBuffer() // No failover waits for the restart of a subscriber.
 	return node.OpenSubscriber(e.directory, subscriber.Options{
 		Name:          config.Name,
 		Zone:          config.Zone,

@@ -30,16 +30,18 @@ import (
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
-// The flags of BenchmarkSteadyState and BenchmarkLargeFleet. The first three keep the size of the load if they are 0.
+// The flags of BenchmarkSteadyState and BenchmarkLargeFleet. The first four keep the size of the load if they are 0.
 var (
 	steadyFileCount    = flag.Int("file-count", 0, "number of files, a multiple of 1000")
 	steadySessionCount = flag.Int("session-count", 0, "number of sessions, a multiple of 1000")
 	steadyRateFactor   = flag.Float64("rate-factor", 0, "multiple of the reference rates")
+	steadyGatewayCount = flag.Int("gateway-count", 0, "number of gateways that share the reads")
 	steadyWriteRate    = flag.Float64("write-rate", 0,
 		"additional overwrites of 256 bytes per second, of uniformly drawn files")
 	steadyReadRate    = flag.Float64("read-rate", 0, "additional reads per second, of uniformly drawn files")
 	steadyDuration    = flag.Duration("load-duration", 30*time.Second, "duration of the load")
 	roundInterval     = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
+	isSubscriber      = flag.Bool("subscriber", false, "use the write buffer of a subscriber")
 	hasColdPageCache  = flag.Bool("cold-page-cache", false, "evict the state from the page cache before the load")
 	reusesLockPaths   = flag.Bool("reuse-lock-paths", true, "as the drill does; otherwise each job has a new lock")
 	steadyProfilePath = flag.String("load-profile", "", "file for a CPU profile of the load")
@@ -50,6 +52,7 @@ var (
 var (
 	referenceFleet = fleetSize{
 		fileCount: 1_000_000, sessionCount: 46_000, sessionsPerWorker: 8, gatewayCount: 4, rateFactor: 5,
+		caller: &logwire.Caller{Principal: "fleet-worker"}, secret: []byte("0123456789abcdef"),
 	}
 	largeFleet = fleetSize{
 		fileCount: 10_000_000, sessionCount: 200_000, sessionsPerWorker: 2, gatewayCount: 24, rateFactor: 5,
@@ -60,7 +63,7 @@ var (
 
 func (s fleetSize) applyFlags() fleetSize {
 	s.fileCount, s.sessionCount = cmp.Or(*steadyFileCount, s.fileCount), cmp.Or(*steadySessionCount, s.sessionCount)
-	s.rateFactor = cmp.Or(*steadyRateFactor, s.rateFactor)
+	s.rateFactor, s.gatewayCount = cmp.Or(*steadyRateFactor, s.rateFactor), cmp.Or(*steadyGatewayCount, s.gatewayCount)
 	return s
 }
 
@@ -89,6 +92,9 @@ func openSteadyReplica(b *testing.B, path string) *steadyReplica {
 	fs := &crashingFS{FS: vfs.Default}
 	directory, err := datadir.Open(path, datadir.Options{FS: fs})
 	require.NoError(b, err)
+	if *isSubscriber {
+		directory.EnlargeWriteBuffer()
+	}
 	return &steadyReplica{openHarness(b, directory.Store(), txn.DefaultBounds), fs, directory}
 }
 

@@ -60,6 +60,8 @@ type Directory struct {
 	mutex    sync.Mutex
 	staged   map[*Snapshot]struct{}
 	isClosed bool
+	// flushThresholdBytes is 0 until EnlargeWriteBuffer.
+	flushThresholdBytes int
 	// failure is set when the metadata on disk is unknown, or the directory is closed.
 	failure error
 }

@@ -12,3 +12,18 @@ func (d *Directory) DeferPeriodicFlush(isDeferred bool) {
 
 // NewFlushedView returns the state as of the last flush.
 func (d *Directory) NewFlushedView() kv.View { return d.state.Load().NewView() }
+
+// An enlarged write buffer is flushed at a 128th of the memory, within these bounds.
+const (
+	flushThresholdMemoryDivisor = 128
+	maxFlushThresholdBytes      = 128 << 20
+)
+
+// EnlargeWriteBuffer makes the flushes of the current and of later states rarer, so that more writes of one key share
+// a record. It costs memory, and time after a crash. journal/log-cost.md has the measurements.
+func (d *Directory) EnlargeWriteBuffer() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.flushThresholdBytes = int(min(readMemoryBytes()/flushThresholdMemoryDivisor, maxFlushThresholdBytes))
+	d.state.Load().Buffered().RaiseFlushThreshold(d.flushThresholdBytes)
+}

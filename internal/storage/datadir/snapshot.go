@@ -144,6 +144,7 @@ func (s *Snapshot) Install() error {
 			return err
 		}
 		delete(d.staged, s)
+		s.state.Buffered().RaiseFlushThreshold(d.flushThresholdBytes)
 		d.state.Swap(s.state).Close()
 		return nil
 	})

@@ -9,12 +9,12 @@ import (
 	"github.com/rookline/lockcell/internal/base/wakeup"
 )
 
-// A flush is due at flushThresholdBytes. Overwritten values count, so this also bounds the work of applying the log
-// again after a crash. At maxBufferedBytes, Commit waits until a flush starts.
-const (
-	flushThresholdBytes = 24 << 20
-	maxBufferedBytes    = 40 << 20
-)
+// minFlushThresholdBytes is the size of the buffer at which a flush is due. Overwritten values count, so it also
+// bounds the work of applying the log again after a crash.
+const minFlushThresholdBytes = 24 << 20
+
+// getMaxBufferedBytes returns the size of the buffer at which Commit waits until a flush starts.
+func getMaxBufferedBytes(flushThresholdBytes int) int { return flushThresholdBytes / 3 * 5 }
 
 // Lifetime tells when a store has been closed or has failed.
 type Lifetime interface {
@@ -47,6 +47,7 @@ type WriteBehindStore struct {
 	flushRequests chan struct{}
 	flushMutex    sync.Mutex
 
+	raisedThresholdBytes                  atomic.Int64
 	defersPeriodicFlush, hasDeferredFlush atomic.Bool
 
 	// mutex guards the remaining fields, which only a flush changes.
@@ -66,6 +67,15 @@ func NewWriteBehindStore(base BaseStore, lifetime Lifetime) *WriteBehindStore {
 		base: base, lifetime: lifetime, active: newDelta(0),
 		flushRequests: make(chan struct{}, 1), flushStarted: make(chan struct{}),
 	}
+}
+
+// RaiseFlushThreshold makes a flush due at sizeBytes, or at minFlushThresholdBytes if that is more.
+func (s *WriteBehindStore) RaiseFlushThreshold(sizeBytes int) {
+	s.raisedThresholdBytes.Store(int64(sizeBytes))
+}
+
+func (s *WriteBehindStore) getFlushThresholdBytes() int {
+	return max(int(s.raisedThresholdBytes.Load()), minFlushThresholdBytes)
 }
 
 // Run flushes when the buffer is full and at least once per interval. It returns when the base store stops.

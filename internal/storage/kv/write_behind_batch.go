@@ -89,10 +89,11 @@ func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan str
 	b.delta.committedEnd.Store(b.delta.end)
 	b.delta.committedKeyBytes.Store(b.delta.keyBytes)
 	b.delta.committedValueBytes.Store(uint64(b.delta.valueBytes))
+	flushThresholdBytes := s.getFlushThresholdBytes()
 	if b.delta.sizeBytes >= flushThresholdBytes {
 		wakeup.Notify(s.flushRequests)
 	}
-	if b.delta.sizeBytes >= maxBufferedBytes {
+	if b.delta.sizeBytes >= getMaxBufferedBytes(flushThresholdBytes) {
 		flushStarted = s.flushStarted
 	}
 	return flushStarted, nil

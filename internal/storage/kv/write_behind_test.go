@@ -74,7 +74,7 @@ func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	commit := func(index uint64) {
 		batch := store.NewBatch()
 		batch.Set(key, binary.BigEndian.AppendUint64(nil, index))
-		batch.Set([]byte("padding"), make([]byte, maxBufferedBytes/256))
+		batch.Set([]byte("padding"), make([]byte, getMaxBufferedBytes(minFlushThresholdBytes)/256))
 		assert.NoError(t, batch.Commit(index))
 	}
 	const commitCount = 3000
@@ -96,6 +96,20 @@ func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 		actual := readValue(t, reader, key)
 		require.GreaterOrEqual(t, actual, previous)
 		previous = actual
+	}
+}
+
+func TestFlushIsRequestedAtTheThreshold(t *testing.T) {
+	for raisedMiB, expectedMiB := range map[int]int{1: minFlushThresholdBytes >> 20, 50: 50} {
+		store := NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
+		store.RaiseFlushThreshold(raisedMiB << 20)
+		writtenMiB := 0
+		for ; len(store.flushRequests) == 0; writtenMiB++ {
+			batch := store.NewBatch()
+			batch.Set([]byte("key"), make([]byte, 1<<20))
+			require.NoError(t, batch.Commit(1))
+		}
+		require.Equal(t, expectedMiB, writtenMiB)
 	}
 }
 
