@@ -31,6 +31,8 @@ const (
 	stallRetention = 10 * time.Second
 	// latenessFactor makes a client wait for a second when the link's queue adds 30 ms to its replies.
 	latenessFactor = 32
+	// maxPacedCopyCount ends that wait. A packet with so many requests saves nearly all that a longer wait could.
+	maxPacedCopyCount = 16
 )
 
 // connection is an established connection to one gateway.
@@ -111,6 +113,9 @@ func (c *connection) getSendInterval() time.Duration {
 // A send interval says that late replies are due to the queue of the gateway's link. Each client then waits in proportion
 // to its own lateness, which keeps that queue short for consensus, and ends with the first prompt reply.
 func (c *connection) getPacedTime() time.Duration {
+	if len(c.unflushedTags) >= maxPacedCopyCount {
+		return min(c.flushedAt, c.flushDeadline)
+	}
 	return min(c.flushedAt+min(latenessFactor*c.lateness, c.getSendInterval()), c.flushDeadline)
 }
 

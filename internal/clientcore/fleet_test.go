@@ -275,7 +275,7 @@ func TestRenewalsReleasesAndWritesDoNotWaitForQueuedReads(t *testing.T) {
 
 func TestSendIntervalBoundsPacketsOnlyWhileRepliesAreLate(t *testing.T) {
 	const duration, interval, queueDelay = 20 * time.Second, 800 * time.Millisecond, 60 * time.Millisecond
-	f := newFleet(*fleetSeed, 1, 10*time.Millisecond)
+	f := newFleet(*fleetSeed, 1, 2*interval/maxPacedCopyCount)
 	setInterval := func(interval, extraDelay time.Duration) {
 		for _, g := range f.gateways {
 			g.extraDelay = extraDelay

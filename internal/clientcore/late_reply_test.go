@@ -70,3 +70,40 @@ func TestPacingDelayIsProportionalToTheLateness(t *testing.T) {
 	f.runFor(latenessFactor*lateness + normalLatency)
 	require.NotNil(t, next.Response)
 }
+
+func TestRecurringDelaysStopCausingHedges(t *testing.T) {
+	f, c, _ := newSingleClient()
+	const delay = 4 * minProbeDelay
+	for round := range 20 {
+		if round == 5 {
+			f.hedgeCount = 0
+		}
+		for _, g := range f.gateways {
+			g.pausedUntil = f.now + delay
+		}
+		for range 10 {
+			c.startCall(newRead())
+			f.runFor(2 * delay)
+		}
+	}
+	require.Zero(t, f.hedgeCount)
+}
+
+func TestPacedCallsLeaveOnceTheyFillAPacket(t *testing.T) {
+	f, c, active := newSingleClient()
+	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, SendIntervalMs: 2400}
+	c.startCall(newRead())
+	f.runFor(time.Second)
+	active.extraDelay = 4 * minProbeDelay
+	c.startCall(newRead())
+	f.runFor(2 * active.extraDelay)
+	active.extraDelay = 0
+	first := c.startCall(newRead())
+	f.runFor(normalLatency)
+	require.Nil(t, first.Response, "the client is paced")
+	for range maxPacedCopyCount {
+		c.startCall(newRead())
+	}
+	f.runFor(normalLatency)
+	require.NotNil(t, first.Response)
+}

@@ -13,6 +13,8 @@ const (
 	stallFactor   = 12
 	maxStallDelay = 2 * time.Second
 
+	tailDecayDivisor = 64
+
 	// A hedge is repaid by hedgeCost completed calls, and as many hedges may be unpaid.
 	hedgeCost = 10
 
@@ -21,15 +23,27 @@ const (
 )
 
 // roundTripEstimator smooths the latency of calls as TCP's retransmission timer does (RFC 6298).
-type roundTripEstimator struct{ mean, deviation, minimum time.Duration }
+type roundTripEstimator struct {
+	mean, deviation, minimum time.Duration
+	// tail follows the 98th percentile. The other estimates forget a late reply within a few calls.
+	tail time.Duration
+}
 
 // getBound returns a latency that few replies exceed.
 func (e *roundTripEstimator) getBound() time.Duration {
 	return min(max(e.mean+4*e.deviation, minProbeDelay), maxProbeDelay)
 }
 
+// getTail returns a latency that very few replies exceed, even if they come in bursts.
+func (e *roundTripEstimator) getTail() time.Duration { return max(e.tail, e.getBound()) }
+
 func (e *roundTripEstimator) recordLatency(latency time.Duration) {
 	e.minimum = min(e.minimum, latency)
+	if tail := e.getTail(); latency > tail {
+		e.tail = min(2*tail, latency, maxProbeDelay)
+	} else {
+		e.tail -= e.tail / tailDecayDivisor
+	}
 	// The limit keeps one failover from delaying the detection of the next fault.
 	difference := min(latency, e.getBound()) - e.mean
 	e.mean += difference / 8
@@ -44,12 +58,12 @@ func (p *Pool) computeLateness(sentAt, now time.Duration) time.Duration {
 // getProbeDelay returns how long c may be quiet after a request before it is probed. A reply that is no later
 // than the previous one causes no probe, and thus no hedge.
 func (p *Pool) getProbeDelay(c *connection) time.Duration {
-	return max(p.roundTrip.getBound(), 2*c.lateReplyLatency) + c.getSendInterval()/4
+	return max(p.roundTrip.getTail(), 2*c.lateReplyLatency) + c.getSendInterval()/4
 }
 
 // getProbeTimeout returns how long a probe of c may take. Unlike a call, it does not involve the primary.
 func (p *Pool) getProbeTimeout(c *connection) time.Duration {
-	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay) + c.getSendInterval()/4
+	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay, p.roundTrip.tail) + c.getSendInterval()/4
 }
 
 // getStallDelay returns how long a call waits for c while its gateway answers probes.

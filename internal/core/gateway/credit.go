@@ -138,7 +138,7 @@ func (g *Gateway) updateCredit(isNewPeriod bool) {
 	}
 	windowBytes = min(windowBytes, computeWindow(g.getFree(wire.LaneGeneral)))
 	reservedBytes := computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases)))
-	intervalMs := uint32(g.link.getPublishedInterval() / time.Millisecond)
+	intervalMs := uint32(g.GetSendInterval() / time.Millisecond)
 	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes || intervalMs != g.credit.SendIntervalMs {
 		g.credit = &wire.Credit{WindowBytes: windowBytes, ReservedWindowBytes: reservedBytes, SendIntervalMs: intervalMs}
 	}

@@ -70,11 +70,12 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	h.SetStatus(&wire.GatewayStatus{})
 	require.Zero(t, getIntervalAfter(time.Minute, ProbesPerPeriod, 3), "an outage and three dead clients")
 	require.Zero(t, getIntervalAfter(time.Minute, 3, 3), "only three dead clients")
-	halfLate := getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod/2)
-	require.InDelta(t, 700*time.Millisecond, halfLate, float64(sendIntervalStep), "half of the probes are late")
+	require.Zero(t, getIntervalAfter(time.Minute, ProbesPerPeriod, ProbesPerPeriod/2), "half of the clients lose packets")
+	mostLate := getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod*3/4)
+	require.InDelta(t, 750*time.Millisecond, mostLate, float64(sendIntervalStep), "three quarters of the probes are late")
 	allLate := getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod)
-	require.InDelta(t, time.Second, allLate-halfLate, float64(sendIntervalStep), "all are late")
-	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod/2))
+	require.InDelta(t, time.Second, allLate-mostLate, float64(sendIntervalStep), "all are late")
+	require.Equal(t, maxSendInterval, getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod))
 	require.InEpsilon(t, maxSendInterval, getIntervalAfter(time.Minute, 1, 1), 0.05, "a link that lets few requests complete")
 	require.Greater(t, getIntervalAfter(5*time.Second, 0, 0), maxSendInterval/2, "an election, during which no reply is probed")
 	require.Zero(t, getIntervalAfter(15*time.Second, 0, 0), "the clients have left")
@@ -88,6 +89,13 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 
 	getIntervalAfter(5*ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
 	require.Zero(t, getIntervalAfter(5*time.Second, ProbesPerPeriod, 0), "half a second of overload")
+
+	getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod)
+	for range 30 {
+		getIntervalAfter(4*ProbePeriod, ProbesPerPeriod, 0)
+		getIntervalAfter(ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
+	}
+	require.Zero(t, getIntervalAfter(ProbePeriod, ProbesPerPeriod, 0), "short stalls do not prolong an interval")
 }
 
 func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {

@@ -143,7 +143,7 @@ func (g *Gateway) maybeShareStatus(c *Client) {
 	if !c.isConnected {
 		return
 	}
-	if g.hasOutdatedStatus(c) || g.credit.SendIntervalMs != c.sentCredit.GetSendIntervalMs() {
+	if g.hasOutdatedStatus(c) {
 		reply := g.takeStatus(Origin{Client: c})
 		reply.canWait = true
 		g.send(reply)

@@ -221,6 +221,14 @@ func (s *Socket) ReadInputAge() time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+// DelayAcknowledgements makes the kernel wait up to 40 ms for a write that can carry its next acknowledgement. Linux
+// stops waiting after one timeout, so a late response would otherwise also cost a packet for the next request.
+func (s *Socket) DelayAcknowledgements() {
+	if d, usesEpoll := s.driver.(*epollDriver); usesEpoll && !s.isClosed {
+		_ = unix.SetsockoptInt(d.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs that packet.
+	}
+}
+
 // close deregisters explicitly, because epoll keeps reporting a socket of which another process has a descriptor.
 func (d *epollDriver) close() {
 	delete(d.epoll.socketByDescriptor, int32(d.descriptor))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestBlockedWaitLeavesTheRuntimeRunningAndLosesNoWake(t *testing.T) {
@@ -51,4 +52,19 @@ func TestEpollIgnoresPausedAndClosedSockets(t *testing.T) {
 	require.Equal(t, 1, c.poller.epoll.readEvents(0))
 	c.socket.Close()
 	require.Zero(t, c.poller.epoll.readEvents(0))
+}
+
+func TestDelayAcknowledgementsEndsTheImmediateOnes(t *testing.T) {
+	local, remote := dialLoopback(t)
+	c := newConnectionPair(t, local, remote)
+	c.addSocket()
+	c.poller.Wait(0)
+	acknowledgesImmediately := func() bool {
+		value, err := unix.GetsockoptInt(c.socket.driver.(*epollDriver).descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+		require.NoError(t, err)
+		return value != 0
+	}
+	require.True(t, acknowledgesImmediately())
+	c.socket.DelayAcknowledgements()
+	require.False(t, acknowledgesImmediately())
 }

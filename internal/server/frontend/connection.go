@@ -139,6 +139,7 @@ func (c *connection) maybeFlush() (isFlushed bool) {
 	if c.isUnflushed = false; !c.isClosed {
 		c.batch.RecordWrite()
 		c.socket.Flush()
+		c.socket.DelayAcknowledgements()
 		c.updateMemory()
 		l.maybeStartProbe(c)
 	}

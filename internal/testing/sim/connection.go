@@ -121,6 +121,7 @@ func (c *connection) flush() {
 			c.process.postToGateway(func(g *gateway.Gateway) { g.ReportSent(&c.Client, chargedBytes) })
 		}
 	})
+	c.requests.isInteractive = true // The server calls Socket.DelayAcknowledgements.
 	if c.responses.isLimited() && c.unsentBytes <= gateway.SmallMessageBytes {
 		c.maybeStartProbe()
 	}

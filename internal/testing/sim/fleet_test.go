@@ -21,7 +21,7 @@ type fleet struct {
 	clients      []*client
 	meanInterval time.Duration
 	pendingCount int
-	// latencies are those of the operations that have completed since the last report.
+	// latencies are those of the operations that have completed since the last report, except on limited links.
 	latencies []time.Duration
 }
 
@@ -58,7 +58,10 @@ func (f *fleet) scheduleOperation(c *client) {
 	s.schedule(&c.tasks, time.Duration(s.random.ExpFloat64()*float64(f.meanInterval)), func() {
 		done := func(op *operation) {
 			s.requireTrue(op.outcome == clientcore.Succeeded || op.response.Error.GetCode() == wire.Code_NOT_FOUND, "no operation fails")
-			f.pendingCount, f.latencies = f.pendingCount-1, append(f.latencies, s.now-op.invokedAt)
+			f.pendingCount--
+			if c.link.packetsPerSecond == 0 {
+				f.latencies = append(f.latencies, s.now-op.invokedAt)
+			}
 		}
 		s.requireNever(stateJeopardy)
 		s.requireTrue(c.session != nil, "every client has a session")

@@ -32,6 +32,8 @@ var flowScenarios = []flowScenario{
 	{fullLinksScenario, runKillsOnFullLinks, nil},
 	{"election of a busy voter", runElectionOfABusyVoter, nil},
 	{"stalled links", runStallOfAllLinks, nil},
+	{"clients with bad links", runClientsWithBadLinks, nil},
+	{"repeated stalls of a link", runRepeatedStallsOfALink, nil},
 	{"steady fleet", runSteadyFleet, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"overload through gateways", runOverloadThroughGateways, nil},

@@ -4,12 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 )
 
 const (
 	killCount, killInterval = 6, 3 * time.Second
 	maxP99UnderKills        = 100 * time.Millisecond
+	busyHostDuration        = 6 * time.Second
 	stateHighP99            = "exceeded the p99 under kills"
 )
 
@@ -63,6 +65,39 @@ func runStallOfAllLinks(s *simulation) {
 	}
 	s.requireWithin(time.Second, f.measurePackets(3*time.Second), "the p99 after the stall")
 	s.requireWithin(maxP99UnderKills, f.measurePackets(time.Second), "the p99 3 s after the stall")
+}
+
+// A third of the clients have links that delay and drop their acknowledgements. The links of the replicas have room.
+func runClientsWithBadLinks(s *simulation) {
+	f := s.startFleetOnBusyHosts()
+	for _, c := range f.clients[:len(f.clients)/3] {
+		c.link.linkLimit = linkLimit{packetsPerSecond: 12, maxQueueDelay: 200 * time.Millisecond}
+	}
+	s.requireWithin(200*time.Millisecond, f.measurePackets(busyHostDuration), "the p99 of the other clients")
+}
+
+// The host of one backup repeatedly stops its link. Pacing must not make the delays grow from one stall to the next.
+func runRepeatedStallsOfALink(s *simulation) {
+	const stallDuration, stallInterval = 200 * time.Millisecond, 700 * time.Millisecond
+	f := s.startFleetOnBusyHosts()
+	backup := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return !h.isPrimary() })]
+	for delay := time.Duration(0); delay < busyHostDuration; delay += stallInterval {
+		s.schedule(nil, delay, func() { backup.link.idleAt = s.now + stallDuration })
+	}
+	s.requireWithin(2*stallDuration, f.measurePackets(busyHostDuration), "the p99")
+}
+
+// startFleetOnBusyHosts pauses each replica often and briefly for busyHostDuration, so that many replies are late.
+func (s *simulation) startFleetOnBusyHosts() *fleet {
+	const maxPause = 45 * time.Millisecond
+	s.startHealthyCell(newFleetSettings(30_000, 300))
+	f := s.startFleet(workerInterval)
+	for _, h := range s.hosts {
+		for delay := time.Duration(0); delay < busyHostDuration; delay += s.drawDuration(maxPause, 2*maxPause) {
+			s.schedule(nil, delay, func() { s.schedule(nil, s.drawDuration(0, maxPause), s.pause(&h.process.tasks)) })
+		}
+	}
+	return f
 }
 
 // Renewals cost a packet each. The progress of the watches must share the packets of the replies.
