@@ -65,7 +65,8 @@ type child struct {
 	subscription *peerwire.Subscription
 	isOfCell     bool
 	heardAt      time.Duration
-	isStatusDue  bool
+	// isStatusDue lasts from a subscription until the next status.
+	isStatusDue bool
 	// confirmedIndex is that of the latest status.
 	confirmedIndex uint64
 
@@ -100,7 +101,7 @@ func (p *Publisher) Subscribe(name string, cellID uint64, subscription *peerwire
 		if p.genesis == nil || len(p.children) == maxChildCount {
 			return
 		}
-		index, p.children = len(p.children), append(p.children, &child{name: name, isStatusDue: true})
+		index, p.children = len(p.children), append(p.children, &child{name: name})
 	}
 	c := p.children[index]
 	if subscription.Sequence <= c.subscription.GetSequence() {
@@ -108,12 +109,11 @@ func (p *Publisher) Subscribe(name string, cellID uint64, subscription *peerwire
 	}
 	if subscription.StreamId != c.subscription.GetStreamId() {
 		c.sent, c.inFlight, c.inFlightBytes = &peerwire.LogPosition{Index: subscription.ReceivedIndex}, nil, 0
-		c.isStatusDue = true
 	}
 	if subscription.ReceivedIndex > c.sent.GetIndex() { // A page of an earlier stream has arrived after all.
 		c.sent = &peerwire.LogPosition{Index: subscription.ReceivedIndex}
 	}
-	c.subscription, c.isOfCell, c.heardAt = subscription, cellID == p.genesis.CellId, p.now
+	c.subscription, c.isOfCell, c.heardAt, c.isStatusDue = subscription, cellID == p.genesis.CellId, p.now, true
 	for ; len(c.inFlight) > 0 && c.inFlight[0].lastIndex <= subscription.StoredIndex; c.inFlight = c.inFlight[1:] {
 		c.inFlightBytes -= c.inFlight[0].sizeBytes
 	}
@@ -131,6 +131,8 @@ func (p *Publisher) HasChildren() bool { return len(p.children) > 0 }
 
 // Load describes the clients of a part of the tree.
 type Load struct {
+	// ChildCount excludes the children of relays.
+	ChildCount      uint32
 	ConnectionCount uint32
 	// BackloggedGatewayCount counts the gateways with a backlog of connections.
 	BackloggedGatewayCount uint32
@@ -140,6 +142,7 @@ type Load struct {
 func (p *Publisher) GetLoad() (load Load) {
 	for _, c := range p.children {
 		if c.isStreaming() {
+			load.ChildCount++
 			load.ConnectionCount += 1 + c.subscription.ConnectionCount
 			load.BackloggedGatewayCount += c.subscription.BackloggedGatewayCount
 		}
@@ -154,9 +157,10 @@ func (p *Publisher) Flush(route Route, announcements Announcements) {
 	if isHeartbeatDue {
 		p.route, p.nextHeartbeatAt = route, p.now+p.heartbeatInterval
 	}
+	childCount := p.GetLoad().ChildCount
 	for _, c := range p.children {
 		if isHeartbeatDue || c.isStatusDue || c.isStreaming() && c.confirmedIndex != p.log.confirmed.GetIndex() {
-			p.sendStatus(c, announcements)
+			p.sendStatus(c, announcements, childCount)
 		}
 		if c.isStreaming() {
 			p.sendEntries(c)
@@ -205,20 +209,23 @@ func (p *Publisher) sendPage(c *child, entries []logwire.CommittedEntry) {
 	}
 }
 
-func (p *Publisher) sendStatus(c *child, announcements Announcements) {
+func (p *Publisher) sendStatus(c *child, announcements Announcements, childCount uint32) {
 	p.statusSequence++
-	c.isStatusDue, c.confirmedIndex = false, p.log.confirmed.GetIndex()
 	status := &peerwire.ParentStatus{
 		SubscriberNonce:      c.subscription.Nonce,
 		SubscriptionSequence: c.subscription.Sequence,
 		Sequence:             p.statusSequence,
 	}
+	if c.isStatusDue {
+		status.SubscriptionSentAtNs = c.subscription.SentAtNs
+	}
+	c.isStatusDue, c.confirmedIndex = false, p.log.confirmed.GetIndex()
 	if c.isOfCell {
 		status.AcceptsChildren, status.FirstIndex = p.route.AcceptsChildren, p.log.FirstIndex()
 		status.Confirmed, status.IsSubscriber = p.log.confirmed, p.route.IsSubscriber
 		status.Primary, status.Term, status.RouteEpoch = p.route.Primary, p.route.Term, p.route.Epoch
 		status.LeaseClockNs, status.StateFormat = int64(announcements.LeaseClock), announcements.StateFormat
-		status.CreditBytes = uint32(announcements.CreditBytes)
+		status.CreditBytes, status.ChildCount = uint32(announcements.CreditBytes), childCount
 		if c.subscription.ConfigurationChecksum != p.log.configurationChecksum {
 			status.Configuration = p.log.configuration
 		}

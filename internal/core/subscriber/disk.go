@@ -38,12 +38,16 @@ func Open(
 		return nil, nil, err
 	}
 	nonce := consensus.NewRandomID(options.Random)
-	maxDelay := maxDelayHeartbeats * logstream.GetHeartbeatInterval(options.Timing)
+	heartbeatInterval := logstream.GetHeartbeatInterval(options.Timing)
+	maxDelay := maxDelayHeartbeats * heartbeatInterval
 	c := &Core{
 		options: options, effects: effects, identity: identity, now: getTime(),
-		parents: topology.Selector{SilenceTimeout: max(options.Timing.SilenceTimeout, maxDelay), MaxDelay: maxDelay},
-		stream:  stream{nonce: nonce, id: nonce},
-		log:     logstream.NewLog(disk.Log(), last, effects.ReadLog),
+		parents: topology.Selector{
+			Zone: options.Zone, HeartbeatInterval: heartbeatInterval, MaxDelay: maxDelay,
+			SilenceTimeout: max(options.Timing.SilenceTimeout, maxDelay), Random: options.Random,
+		},
+		stream: stream{nonce: nonce, id: nonce},
+		log:    logstream.NewLog(disk.Log(), last, effects.ReadLog),
 	}
 	c.resetState(position)
 	c.receiveConfiguration(&peerwire.StreamConfiguration{Index: position.Index, Encoded: position.Metadata}, 0)

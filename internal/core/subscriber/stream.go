@@ -16,8 +16,9 @@ type stream struct {
 	// id starts at nonce, so that a page for an earlier start is not taken for a gap in this stream.
 	id                 uint64
 	nextSubscriptionAt time.Duration
-	// contacts are the members that got the latest subscription.
+	// contacts are the members that got the latest periodic subscription, and streamingParent was the parent then.
 	contacts            []string
+	streamingParent     string
 	unacknowledgedBytes int
 	load                logstream.Load
 	// restartCount numbers the restarts of the log, which make the earlier writes obsolete.
@@ -115,30 +116,46 @@ func (c *Core) FinishWrite(writes []LogWrite) {
 
 func (c *Core) sendSubscriptions() {
 	s := &c.stream
-	isDue := c.now >= s.nextSubscriptionAt || s.unacknowledgedBytes >= logstream.AcknowledgementBytes
+	isDue := c.now >= s.nextSubscriptionAt
 	c.parents.VisitContacts(func(name string) { isDue = isDue || !slices.Contains(s.contacts, name) })
 	if !isDue {
+		if s.unacknowledgedBytes >= logstream.AcknowledgementBytes && c.parent.Name != "" {
+			c.sendSubscription(c.parent.Name)
+		}
 		return
 	}
-	c.spool.removeUpTo(c.applied.Position().Index)
-	s.sequence++
-	s.nextSubscriptionAt, s.unacknowledgedBytes, s.contacts = c.now+logstream.SubscriptionInterval, 0, s.contacts[:0]
-	_, configurationChecksum := c.log.Configuration()
+	s.nextSubscriptionAt, s.contacts = c.now+logstream.SubscriptionInterval, s.contacts[:0]
 	c.parents.VisitContacts(func(name string) {
-		subscription := &peerwire.Subscription{
-			Nonce: s.nonce, Sequence: s.sequence, ConfigurationChecksum: configurationChecksum,
-			DirectoryChecksum: c.log.Directory().GetChecksum(),
-			Generation:        c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
-		}
-		if name == c.parent.Name && !c.isExcluded() {
-			subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
-			if c.spool.sizeBytes <= c.options.MaxSpoolBytes {
-				subscription.StoredIndex = c.log.StoredIndex()
-			}
-			subscription.ConnectionCount = s.load.ConnectionCount
-			subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount
-		}
 		s.contacts = append(s.contacts, name)
-		c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})
+		c.sendSubscription(name)
 	})
+	// A former parent would otherwise stream until its timeout. It is no contact if it has become the primary.
+	if s.streamingParent != "" && !slices.Contains(s.contacts, s.streamingParent) {
+		c.sendSubscription(s.streamingParent)
+	}
+	s.streamingParent = c.parent.Name
+}
+
+func (c *Core) sendSubscription(name string) {
+	s := &c.stream
+	s.sequence++
+	_, configurationChecksum := c.log.Configuration()
+	subscription := &peerwire.Subscription{
+		Nonce: s.nonce, Sequence: s.sequence, SentAtNs: int64(c.now), ConfigurationChecksum: configurationChecksum,
+		DirectoryChecksum: c.log.Directory().GetChecksum(),
+		Generation:        c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
+	}
+	if name == c.parent.Name {
+		s.unacknowledgedBytes = 0
+	}
+	if name == c.parent.Name && !c.isExcluded() {
+		subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
+		c.spool.removeUpTo(c.applied.Position().Index)
+		if c.spool.sizeBytes <= c.options.MaxSpoolBytes {
+			subscription.StoredIndex = c.log.StoredIndex()
+		}
+		subscription.ConnectionCount = s.load.ConnectionCount
+		subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount
+	}
+	c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})
 }

@@ -3,9 +3,11 @@ package topology
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/topology/distance"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -15,8 +17,13 @@ const (
 	recoveryTime = time.Second
 	// maxHoldTime bounds the backoff of repeated changes of the parent.
 	maxHoldTime = 2 * time.Second
-	// healthyContactCount is that of the parent and the second parent.
-	healthyContactCount = 2
+	// minHealthyContactCount is that of the parent and the second parent.
+	minHealthyContactCount = 2
+	// maxHealthyContactCount lets a child of a voter compare all backups of five voters.
+	maxHealthyContactCount = 4
+	// lateDelayFactor times the usual delay of the best similar candidate is added to the timeouts of a candidate, so
+	// that no child moves while all are equally slow.
+	lateDelayFactor = 2
 )
 
 // grade says how well a candidate serves. A lower one is preferred, whatever the distance.
@@ -24,6 +31,8 @@ type grade int
 
 const (
 	gradeHealthy grade = iota
+	// gradeSlow is for a candidate other than the parent. A slow parent is left only in a review.
+	gradeSlow
 	gradeLateParent
 	gradeRecovering
 	gradeLate
@@ -37,12 +46,13 @@ const (
 )
 
 type candidate struct {
-	Candidate
+	Member
 	// status is the latest from a contact, received at heardAt. It is nil before the first, and after a crash.
 	status      *peerwire.ParentStatus
 	heardAt     time.Duration
 	isContacted bool
-	// The candidate has yet to reach targetIndex, which a peer had confirmed at targetSetAt.
+	// The candidate has yet to reach targetIndex, which a peer had confirmed at targetSetAt. It is 0 if
+	// no peer is ahead.
 	targetIndex uint64
 	targetSetAt time.Duration
 	// routedAt is when the candidate last had a primary, or when no contact had one.
@@ -50,16 +60,32 @@ type candidate struct {
 	// recoversAt is recoveryTime after the latest failure.
 	recoversAt time.Duration
 	grade      grade
+
+	roundTrip distance.RoundTrip
+	// rank is the result of rankMember.
+	rank  int
+	delay delayMeter
+	// slowness restarts whenever the candidate is much slower than another, and gives it gradeSlow.
+	slowness backoff
+	// idleUntil is idleTime after the candidate was last the primary.
+	idleUntil time.Duration
 }
 
-// Selector chooses a subscriber's parent. The subscriber contacts the candidates in order of preference, up to the
-// second healthy one. It therefore always has a connection to a second parent, and notices when a better candidate
+// Selector chooses a subscriber's parent. The subscriber contacts the candidates in order of preference, at least up to
+// the second healthy one. It therefore always has a connection to a second parent, and notices when a better candidate
 // returns. A parent is judged only against the other contacts, so a silent primary or a slow cell moves no child.
+//
+// A parent that fails is replaced at once. One that works is replaced only in a periodic review.
 type Selector struct {
+	// Zone is the subscriber's.
+	Zone string
+	// HeartbeatInterval is the longest time between two statuses of a healthy contact.
+	HeartbeatInterval time.Duration
 	// SilenceTimeout is the time without a status after which a candidate is unusable.
 	SilenceTimeout time.Duration
 	// MaxDelay is how far a candidate may be behind another.
 	MaxDelay time.Duration
+	Random   *rand.Rand
 
 	candidates []*candidate
 	parent     *candidate
@@ -67,16 +93,22 @@ type Selector struct {
 	primary string
 	// routedAt is when the parent last had a primary.
 	routedAt time.Duration
-	// The parent is kept until heldUntil, which is holdTime after the latest change, unless it is unusable.
-	heldUntil, holdTime time.Duration
+	// The parent is kept during hold, unless it is unusable.
+	hold backoff
+	// The current window of the delay meters began at windowStartedAt, when the best contact had windowStartIndex.
+	windowStartedAt      time.Duration
+	windowStartIndex     uint64
+	selectedAt, reviewAt time.Duration
+	// improvement restarts whenever a review chooses a faster or nearer parent, and delays the next such choice.
+	improvement backoff
 }
 
 // SetCandidates takes a result of ListParents.
-func (s *Selector) SetCandidates(candidates []Candidate) {
+func (s *Selector) SetCandidates(candidates []Member) {
 	next := make([]*candidate, len(candidates))
 	for index, listed := range candidates {
 		next[index] = cmp.Or(s.find(listed.Name), &candidate{})
-		next[index].Candidate = listed
+		next[index].Member = listed
 	}
 	s.candidates = next
 	if !slices.Contains(next, s.parent) {
@@ -103,6 +135,9 @@ func (s *Selector) RecordStatus(name string, status *peerwire.ParentStatus, now 
 	if c.status == nil {
 		c.targetIndex, c.routedAt = 0, now
 	}
+	if status.SubscriptionSentAtNs != 0 {
+		c.roundTrip.AddSample(now - time.Duration(status.SubscriptionSentAtNs))
+	}
 	c.status, c.heardAt = status, now
 	return true
 }
@@ -110,7 +145,7 @@ func (s *Selector) RecordStatus(name string, status *peerwire.ParentStatus, now 
 // ReportDown reports that the process of the member called name has ended.
 func (s *Selector) ReportDown(name string, now time.Duration) {
 	if c := s.find(name); c != nil && c.status != nil {
-		c.status, c.recoversAt = nil, now+recoveryTime
+		c.status, c.recoversAt, c.delay = nil, now+recoveryTime, delayMeter{}
 	}
 }
 
@@ -125,20 +160,25 @@ type Parent struct {
 // Select updates the parent and the contacts of a subscriber that needs the entries from nextIndex on.
 func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	bestIndex, hasPrimary := s.findBestProgress(now)
+	s.measureDelays(now, bestIndex)
+	s.rankCandidates()
 	var best *candidate
 	for _, c := range s.candidates {
-		if c.status.GetConfirmed().GetIndex() >= c.targetIndex {
-			c.targetIndex, c.targetSetAt = bestIndex, now
+		if c.Name == s.primary {
+			c.idleUntil = now + idleTime
 		}
 		if !hasPrimary || c.status.GetPrimary() != "" {
 			c.routedAt = now
 		}
 		c.grade = s.gradeCandidate(c, now, nextIndex)
-		if c.grade != gradeUnusable && (best == nil || s.isBetter(c, best)) {
+		if c.grade != gradeUnusable && (best == nil || s.isBetter(c, best, now)) {
 			best = c
 		}
 	}
 	best = s.applyBackoff(best, now)
+	if best == s.parent && best != nil && best.grade == gradeHealthy && now >= max(s.reviewAt, s.hold.endsAt) {
+		best = s.reviewParent(now)
+	}
 	s.parent = best
 	if best == nil {
 		s.updateContacts(now)
@@ -157,14 +197,12 @@ func (s *Selector) applyBackoff(best *candidate, now time.Duration) *candidate {
 	switch {
 	case best == s.parent, s.parent == nil, s.parent.grade == gradeUnusable:
 		return best
-	case now < s.heldUntil:
+	case now < s.hold.endsAt:
 		return s.parent
-	case now < s.heldUntil+recoveryTime:
-		s.holdTime = min(2*s.holdTime+s.SilenceTimeout, maxHoldTime)
-	default:
-		s.holdTime = 0
 	}
-	s.heldUntil = now + s.holdTime
+	s.hold.restart(now, backoffLimits{
+		minRepeated: s.SilenceTimeout, maxRepeated: maxHoldTime, recurrenceTime: recoveryTime,
+	})
 	return best
 }
 
@@ -187,8 +225,9 @@ func (s *Selector) gradeCandidate(c *candidate, now time.Duration, nextIndex uin
 	if c.status == nil {
 		return gradeUnusable
 	}
-	isSilent, isCutOff := now-c.heardAt > s.SilenceTimeout, now-c.routedAt > s.MaxDelay
-	isLate := now-c.targetSetAt > s.MaxDelay
+	slack := lateDelayFactor * s.findLeastDelay(c)
+	isSilent, isCutOff := now-c.heardAt > s.SilenceTimeout+slack, now-c.routedAt > s.MaxDelay+slack
+	isLate := now-c.targetSetAt > s.MaxDelay+slack
 	if isSilent || isCutOff || isLate || !c.status.AcceptsChildren {
 		c.recoversAt = now + recoveryTime
 	}
@@ -209,22 +248,44 @@ func (s *Selector) gradeCandidate(c *candidate, now time.Duration, nextIndex uin
 		return gradeLate
 	case now < c.recoversAt && c != s.parent:
 		return gradeRecovering
+	case now < c.slowness.endsAt && c != s.parent:
+		return gradeSlow
 	default:
 		return gradeHealthy
 	}
 }
 
-// isBetter reports whether c is preferred to earlier, which precedes it. The parent stays among equals, so that the
-// voters that take turns as the primary have no children.
-func (s *Selector) isBetter(c, earlier *candidate) bool {
-	order := cmp.Or(cmp.Compare(c.grade, earlier.grade), cmp.Compare(c.Distance, earlier.Distance))
-	return order < 0 || order == 0 && c == s.parent
+// rankCandidates uses the round trips of the current contacts.
+func (s *Selector) rankCandidates() {
+	leastRoundTrip := time.Duration(0)
+	for _, c := range s.candidates {
+		if roundTrip := c.roundTrip.GetMinimum(); roundTrip != 0 && c.status != nil {
+			leastRoundTrip = min(cmp.Or(leastRoundTrip, roundTrip), roundTrip)
+		}
+	}
+	for _, c := range s.candidates {
+		c.rank = rankMember(c.Member, distance.Estimate(s.Zone, c.Zone, c.roundTrip.GetMinimum(), leastRoundTrip))
+	}
 }
 
-// updateContacts contacts every candidate while the parent has had no primary for longer than an election takes,
-// because it and the second parent may both be cut off or removed from the cell.
+// isBetter reports whether c is preferred to earlier, which precedes it. The children of a failed parent disregard the
+// numbers of children, because all of them would then choose the same candidate.
+func (s *Selector) isBetter(c, earlier *candidate, now time.Duration) bool {
+	switch {
+	case c.grade != earlier.grade:
+		return c.grade < earlier.grade
+	case c == s.parent || earlier == s.parent:
+		return c == s.parent
+	default:
+		return comparePreference(c, earlier, now) < 0
+	}
+}
+
+// updateContacts continues past the second healthy contact with the candidates that have the parent's role, so that the
+// children spread over them. It contacts every candidate while the parent has had no primary for longer than an
+// election takes, because it and the second parent may both be cut off or removed from the cell.
 func (s *Selector) updateContacts(now time.Duration) {
-	healthyCount, requiredCount := 0, healthyContactCount
+	healthyCount, requiredCount := 0, minHealthyContactCount
 	if now-s.routedAt > s.SilenceTimeout {
 		requiredCount = math.MaxInt
 	}
@@ -238,8 +299,9 @@ func (s *Selector) updateContacts(now time.Duration) {
 		case c.Name == s.primary:
 			primary = c
 		default:
-			c.setContacted(healthyCount < requiredCount)
-			if c.isContacted && c.grade == gradeHealthy {
+			isPeerOfParent := s.parent != nil && c.IsVoter == s.parent.IsVoter
+			c.setContacted(healthyCount < requiredCount || isPeerOfParent && healthyCount < maxHealthyContactCount)
+			if c.isContacted && c.grade <= gradeSlow {
 				healthyCount++
 			}
 		}
@@ -252,7 +314,7 @@ func (s *Selector) updateContacts(now time.Duration) {
 func (c *candidate) setContacted(isContacted bool) {
 	c.isContacted = isContacted
 	if !isContacted {
-		c.status = nil
+		c.status, c.delay = nil, delayMeter{}
 	}
 }
 

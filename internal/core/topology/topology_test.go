@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
 		members, voterChildCount := listMembers(test.gatewayCount, test.zoneCount), 0
 		isVoterChild := map[string]bool{}
 		for _, gateway := range members[5:] {
-			if ListParents(gateway, members)[0].Distance == VoterInZone {
+			if ListParents(gateway, members)[0].IsVoter {
 				isVoterChild[gateway.Name] = true
 				voterChildCount++
 			}
@@ -39,8 +40,7 @@ func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
 		require.Equal(t, test.expectedVoterChildCount, voterChildCount, "%+v", test)
 		for _, gateway := range members[5:] {
 			for _, candidate := range ListParents(gateway, members) {
-				isRelay := candidate.Distance == GatewayInZone
-				require.Equal(t, isRelay, isVoterChild[candidate.Name], "%s of %s", candidate.Name, gateway.Name)
+				require.Equal(t, !candidate.IsVoter, isVoterChild[candidate.Name], "%s of %s", candidate.Name, gateway.Name)
 			}
 		}
 	}
@@ -54,6 +54,7 @@ type selectorFixture struct {
 	cutOffNames     []string
 	silentName      string
 	delayByName     map[string]uint64
+	roundTripByName map[string]time.Duration
 	changeCount     int
 	parent          Parent
 }
@@ -62,8 +63,12 @@ const heartbeatInterval = 10 * time.Millisecond
 
 func newSelectorFixture() *selectorFixture {
 	f := &selectorFixture{index: 1000, delayByName: map[string]uint64{}}
-	f.Selector = Selector{SilenceTimeout: 6 * heartbeatInterval, MaxDelay: 3 * heartbeatInterval}
-	f.SetCandidates([]Candidate{{"a", VoterInZone}, {"b", VoterInZone}, {"c", VoterInOtherZone}, {"p", VoterInZone}})
+	f.roundTripByName = map[string]time.Duration{}
+	f.Selector = Selector{
+		Zone: "own", HeartbeatInterval: heartbeatInterval, Random: rand.New(rand.NewPCG(1, 1)),
+		SilenceTimeout: 6 * heartbeatInterval, MaxDelay: 3 * heartbeatInterval,
+	}
+	f.SetCandidates([]Member{{"a", "own", true}, {"b", "own", true}, {"c", "other", true}, {"p", "own", true}})
 	f.run(time.Second)
 	f.changeCount = 0
 	return f
@@ -81,6 +86,8 @@ func (f *selectorFixture) run(duration time.Duration) {
 				AcceptsChildren: true,
 				Primary:         "p",
 				Confirmed:       confirmed,
+
+				SubscriptionSentAtNs: int64(f.now - f.roundTripByName[name]),
 			}
 			if slices.Contains(f.cutOffNames, name) {
 				status.Primary = ""
@@ -102,26 +109,24 @@ func (f *selectorFixture) listContacts() (names []string) {
 	return names
 }
 
-func TestSubscriberContactsTwoCandidatesAndLeavesALateParentForGood(t *testing.T) {
+func TestSubscriberContactsTheBackupsAndLeavesALateParentForGood(t *testing.T) {
 	f := newSelectorFixture()
-	require.Equal(t, []string{"a", "b"}, f.listContacts())
+	require.Equal(t, []string{"a", "b", "c"}, f.listContacts())
 	f.delayByName["a"] = 10
 	f.run(60 * time.Millisecond)
 	require.Equal(t, "b", f.parent.Name)
-	require.Equal(t, []string{"a", "b", "c"}, f.listContacts())
 	clear(f.delayByName)
 	f.run(time.Minute)
 	require.Equal(t, 1, f.changeCount)
-	require.Equal(t, []string{"a", "b"}, f.listContacts())
 }
 
-func TestSubscriberLeavesTwoCandidatesThatAreCutOffTogether(t *testing.T) {
+func TestSubscriberLeavesContactsThatAreCutOffTogether(t *testing.T) {
 	f := newSelectorFixture()
-	f.cutOffNames = []string{"a", "b"}
+	f.cutOffNames = []string{"a", "b", "c"}
 	f.run(50 * time.Millisecond)
-	require.Equal(t, []string{"a", "b"}, f.listContacts(), "an election must add no contacts")
+	require.Equal(t, []string{"a", "b", "c"}, f.listContacts(), "an election must add no contacts")
 	f.run(100 * time.Millisecond)
-	require.Equal(t, "c", f.parent.Name)
+	require.Equal(t, "p", f.parent.Name)
 }
 
 func TestSubscriberReturnsToItsZoneAfterARecovery(t *testing.T) {
@@ -134,8 +139,8 @@ func TestSubscriberReturnsToItsZoneAfterARecovery(t *testing.T) {
 	clear(f.delayByName)
 	f.run(recoveryTime / 2)
 	require.Equal(t, "c", f.parent.Name)
-	f.run(recoveryTime)
-	require.Equal(t, "a", f.parent.Name)
+	f.run(recoveryTime + reviewInterval)
+	require.NotEqual(t, "c", f.parent.Name)
 }
 
 func TestSlowBackupsMoveNoChildToThePrimaryAndCauseFewChanges(t *testing.T) {
@@ -165,4 +170,37 @@ func TestChangesOfParentBackOffWhileEachParentFallsSilent(t *testing.T) {
 	f.silentName = f.parent.Name
 	f.run(f.SilenceTimeout + 2*heartbeatInterval)
 	require.NotEqual(t, f.silentName, f.parent.Name, "the backoff has ended")
+}
+
+func TestMeasuredRoundTripsOverrideZoneLabels(t *testing.T) {
+	f := newSelectorFixture()
+	f.roundTripByName = map[string]time.Duration{"a": 70 * time.Millisecond, "b": 30 * time.Millisecond}
+	f.run(time.Second)
+	require.Equal(t, "c", f.parent.Name)
+}
+
+// The delay does not exceed MaxDelay.
+func TestReturnsToAParentThatIsSlowOnlyWithChildrenBackOff(t *testing.T) {
+	f := newSelectorFixture()
+	f.SetCandidates([]Member{{"a", "own", true}, {"c", "other", true}})
+	for range 10 * time.Minute / heartbeatInterval {
+		f.delayByName["a"] = 0
+		if f.parent.Name == "a" {
+			f.delayByName["a"] = 3
+		}
+		f.run(heartbeatInterval)
+	}
+	require.InDelta(t, 2*6, f.changeCount, 1, "the waits are 10, 20, 40, 80, 160 and 300 s")
+}
+
+// The child's own link delays the statuses of whichever member sends it the entries.
+func TestReviewsBackOffWhileEachParentSeemsSlow(t *testing.T) {
+	const duration = 10 * time.Minute
+	f := newSelectorFixture()
+	for range duration / heartbeatInterval {
+		clear(f.delayByName)
+		f.delayByName[f.parent.Name] = 3
+		f.run(heartbeatInterval)
+	}
+	require.InDelta(t, int(duration/improvementLimits.maxRepeated), f.changeCount, 15)
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/core/topology/distance"
 )
 
 const (
@@ -27,25 +29,9 @@ type Member struct {
 	IsVoter    bool
 }
 
-// Distance orders the members that a subscriber can use. A lower one is preferred.
-type Distance int
-
-// The distances. A gateway of the zone comes first, so that the log enters a zone once or twice.
-const (
-	GatewayInZone Distance = iota
-	VoterInZone
-	VoterInOtherZone
-)
-
-// Candidate is a member that can serve a subscriber.
-type Candidate struct {
-	Name     string
-	Distance Distance
-}
-
 // ListParents returns the candidates for the parent of the gateway self, the preferred first. members includes self
 // once that is registered.
-func ListParents(self Member, members []Member) []Candidate {
+func ListParents(self Member, members []Member) []Member {
 	relays := listRelays(self.Zone, members)
 	if slices.Contains(relays, self.Name) {
 		relays = nil
@@ -54,7 +40,7 @@ func ListParents(self Member, members []Member) []Candidate {
 }
 
 // ListSnapshotSources returns the members that the gateway self asks for a snapshot, the preferred first.
-func ListSnapshotSources(self Member, members []Member) []Candidate {
+func ListSnapshotSources(self Member, members []Member) []Member {
 	return listCandidates(self, members, func(string) bool { return true })
 }
 
@@ -77,23 +63,29 @@ func listRelays(zone string, members []Member) []string {
 	return gateways[:max(minRelayCount, (len(gateways)+maxRelayChildCount)/(1+maxRelayChildCount))]
 }
 
-func listCandidates(self Member, members []Member, isEligibleGateway func(name string) bool) (candidates []Candidate) {
-	for _, member := range members {
-		switch isInZone := member.Zone == self.Zone; {
-		case member.Name == self.Name:
-		case member.IsVoter && isInZone:
-			candidates = append(candidates, Candidate{member.Name, VoterInZone})
-		case member.IsVoter:
-			candidates = append(candidates, Candidate{member.Name, VoterInOtherZone})
-		case isInZone && isEligibleGateway(member.Name):
-			candidates = append(candidates, Candidate{member.Name, GatewayInZone})
-		}
-	}
+func listCandidates(self Member, members []Member, isEligibleGateway func(name string) bool) []Member {
+	candidates := slices.DeleteFunc(slices.Clone(members), func(member Member) bool {
+		return member.Name == self.Name ||
+			!member.IsVoter && (member.Zone != self.Zone || !isEligibleGateway(member.Name))
+	})
 	compareNames := newHashOrder(self.Name)
-	slices.SortFunc(candidates, func(a, b Candidate) int {
-		return cmp.Or(cmp.Compare(a.Distance, b.Distance), compareNames(a.Name, b.Name))
+	slices.SortFunc(candidates, func(a, b Member) int {
+		return cmp.Or(
+			rankMember(a, distance.Estimate(self.Zone, a.Zone, 0, 0))-
+				rankMember(b, distance.Estimate(self.Zone, b.Zone, 0, 0)),
+			compareNames(a.Name, b.Name),
+		)
 	})
 	return candidates
+}
+
+// rankMember orders the candidates of a gateway, the preferred first. Within a region a gateway precedes all voters, so
+// that the log enters a zone once or twice.
+func rankMember(member Member, memberDistance distance.Distance) int {
+	if !member.IsVoter && memberDistance <= distance.Near {
+		return int(distance.InZone) - 1
+	}
+	return int(memberDistance)
 }
 
 // newHashOrder returns the rendezvous order of names for key, in which a new member displaces at most one other.

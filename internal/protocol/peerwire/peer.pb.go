@@ -721,6 +721,8 @@ type Subscription struct {
 	BackloggedGatewayCount uint32 `protobuf:"varint,8,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
 	// That of the subscriber's TreeDirectory.
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
+	// The subscriber's clock. The parent answers at once, and so lets it measure the round trip.
+	SentAtNs int64 `protobuf:"varint,10,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
 	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
 	Generation uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	IsMember   bool   `protobuf:"varint,21,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
@@ -823,6 +825,13 @@ func (x *Subscription) GetDirectoryChecksum() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetSentAtNs() int64 {
+	if x != nil {
+		return x.SentAtNs
+	}
+	return 0
+}
+
 func (x *Subscription) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -851,9 +860,13 @@ type ParentStatus struct {
 	SubscriberNonce      uint64 `protobuf:"fixed64,1,opt,name=subscriber_nonce,json=subscriberNonce,proto3" json:"subscriber_nonce,omitempty"`
 	SubscriptionSequence uint64 `protobuf:"varint,2,opt,name=subscription_sequence,json=subscriptionSequence,proto3" json:"subscription_sequence,omitempty"`
 	Sequence             uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In the first status after a Subscription: its sent_at_ns.
+	SubscriptionSentAtNs int64 `protobuf:"varint,17,opt,name=subscription_sent_at_ns,json=subscriptionSentAtNs,proto3" json:"subscription_sent_at_ns,omitempty"`
 	// The sender is a current voter, or a current gateway whose parent is a voter.
 	AcceptsChildren bool `protobuf:"varint,4,opt,name=accepts_children,json=acceptsChildren,proto3" json:"accepts_children,omitempty"`
 	IsSubscriber    bool `protobuf:"varint,16,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
+	// The number of subscribers that take their entries from the sender.
+	ChildCount uint32 `protobuf:"varint,18,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
 	// The oldest entry that the sender retains.
 	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The latest state that a voter has confirmed.
@@ -928,6 +941,13 @@ func (x *ParentStatus) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ParentStatus) GetSubscriptionSentAtNs() int64 {
+	if x != nil {
+		return x.SubscriptionSentAtNs
+	}
+	return 0
+}
+
 func (x *ParentStatus) GetAcceptsChildren() bool {
 	if x != nil {
 		return x.AcceptsChildren
@@ -940,6 +960,13 @@ func (x *ParentStatus) GetIsSubscriber() bool {
 		return x.IsSubscriber
 	}
 	return false
+}
+
+func (x *ParentStatus) GetChildCount() uint32 {
+	if x != nil {
+		return x.ChildCount
+	}
+	return 0
 }
 
 func (x *ParentStatus) GetFirstIndex() uint64 {
@@ -3596,7 +3623,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xe4\x03\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\x82\x04\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3606,18 +3633,24 @@ const file_peer_proto_rawDesc = "" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x128\n" +
 	"\x18backlogged_gateway_count\x18\b \x01(\rR\x16backloggedGatewayCount\x12-\n" +
-	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x12\x1e\n" +
+	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x12\x1c\n" +
+	"\n" +
+	"sent_at_ns\x18\n" +
+	" \x01(\x03R\bsentAtNs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_member\x18\x15 \x01(\bR\bisMember\x123\n" +
-	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xa3\x05\n" +
+	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xfb\x05\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x125\n" +
+	"\x17subscription_sent_at_ns\x18\x11 \x01(\x03R\x14subscriptionSentAtNs\x12)\n" +
 	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12#\n" +
 	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1f\n" +
+	"\vchild_count\x18\x12 \x01(\rR\n" +
+	"childCount\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x129\n" +
 	"\tconfirmed\x18\x06 \x01(\v2\x1b.lockcell.v1.ConfirmedStateR\tconfirmed\x12\x18\n" +

@@ -667,6 +667,11 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SentAtNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtNs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DirectoryChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DirectoryChecksum))
@@ -747,6 +752,20 @@ func (m *ParentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChildCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SubscriptionSentAtNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriptionSentAtNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsSubscriber {
 		i--
@@ -3325,6 +3344,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.DirectoryChecksum != 0 {
 		n += 9
 	}
+	if m.SentAtNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtNs))
+	}
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
@@ -3396,6 +3418,12 @@ func (m *ParentStatus) SizeVT() (n int) {
 	}
 	if m.IsSubscriber {
 		n += 3
+	}
+	if m.SubscriptionSentAtNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubscriptionSentAtNs))
+	}
+	if m.ChildCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5952,6 +5980,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DirectoryChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
+			}
+			m.SentAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -6430,6 +6477,44 @@ func (m *ParentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSubscriber = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionSentAtNs", wireType)
+			}
+			m.SubscriptionSentAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriptionSentAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildCount", wireType)
+			}
+			m.ChildCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13525,6 +13610,25 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DirectoryChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
+			}
+			m.SentAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -14007,6 +14111,44 @@ func (m *ParentStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSubscriber = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionSentAtNs", wireType)
+			}
+			m.SubscriptionSentAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriptionSentAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildCount", wireType)
+			}
+			m.ChildCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,8 @@ type linkRule struct {
 	// holdsMessages makes the rule deliver the messages when it is removed, instead of dropping them.
 	holdsMessages bool
 	held          []func()
+	// delay, unless it is 0, makes the rule deliver the messages that much later.
+	delay time.Duration
 }
 
 // linkNoise holds the probabilities of random faults for each message.
@@ -87,6 +89,8 @@ func (n *network) send(from, to *host, message *peerwire.PeerMessage) {
 	switch {
 	case rule != nil && rule.holdsMessages:
 		rule.held = append(rule.held, deliver)
+	case rule != nil && rule.delay > 0:
+		s.schedule(nil, s.linkLatency+zoneDelay+rule.delay, deliver)
 	case rule != nil || s.drawBool(n.noise.loss):
 	case from.link.packetsPerSecond > 0:
 		from.process.enqueuePeerMessage(to.process, message)

@@ -21,6 +21,11 @@ var treeScenarios = []flowScenario{
 	{"silent parent", runParentFault((*host).cutPower, 60*time.Millisecond), nil},
 	{"parent with a stalled applier", runParentFault(stallApplier, 60*time.Millisecond), nil},
 	{"reconnection above the parent", runLossAboveTheParent, []defect.Name{defect.KeepRouteEpoch}},
+	{"balance during kills", runBalanceDuringKills, nil},
+	{"balance in zones", runBalanceInZones, nil},
+	{"parent with half its processor", runSlowParent((*simulation).stealProcessor), nil},
+	{"parent with a slow link", runSlowParent((*simulation).delayMessages), nil},
+	{"equally slow parents", runEquallySlowParents, nil},
 	{"silent primary", runSilentPrimary, nil},
 	{"subtree without a route", runCutOffSubtree, []defect.Name{defect.KeepStatusOfSilentParent}},
 	{"backlog of a gateway", runGatewayBacklog, []defect.Name{defect.IgnoreChildBacklog}},
@@ -118,10 +123,7 @@ func runSilentPrimary(s *simulation) {
 	s.startTree(newTreeSettings(5), 14)
 	s.startSteadyWrites(s.gateways[0])
 	s.runFor(time.Second)
-	changeCount, childCountByParent := s.result.Coverage[stateParentChanged], map[*host]int{}
-	for _, h := range s.gateways {
-		childCountByParent[h.findParent()]++
-	}
+	changeCount, childCountByParent := s.result.Coverage[stateParentChanged], s.countChildrenByParent()
 	s.findPrimary().cutPower()
 	s.runFor(2 * time.Second)
 	s.requireTrue(s.findPrimary() != nil, "a primary is elected")
