@@ -161,14 +161,11 @@ func (r *Router) SetApplied(appliedIndex uint64) {
 // containsReadIndex reports whether the local state, which has reached answer.Index, descends from that entry. A voter
 // has checked its log against the primary's. A subscriber can hold entries that the cell has lost in a cold start.
 func (r *Router) containsReadIndex(answer *peerwire.ReadIndex) bool {
-	switch {
-	case !r.view.IsSubscriber, defect.IsEnabled(defect.ReadFromLostHistory):
+	if !r.view.IsSubscriber || defect.IsEnabled(defect.ReadFromLostHistory) {
 		return true
-	case answer.Checksum == nil: // The primary has answered before it applied the entry.
-		return r.view.AppliedTerm == answer.Term
 	}
 	checksum, found := r.effects.FindChecksum(answer.Index)
-	return found && checksum == *answer.Checksum
+	return found && answer.Checksum != nil && checksum == *answer.Checksum
 }
 
 func (r *Router) restartReads() {

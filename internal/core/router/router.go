@@ -73,8 +73,6 @@ type View struct {
 	// Parent, unless it is empty, takes the requests in place of Primary. RouteEpoch is that parent's.
 	Parent     string
 	RouteEpoch uint64
-	// AppliedTerm is that of a subscriber's last applied entry.
-	AppliedTerm uint64
 }
 
 // getUpstream returns the member that takes this router's requests.

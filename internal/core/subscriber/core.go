@@ -58,12 +58,8 @@ type Options struct {
 	Timing       timing.Settings
 	// MaxSpoolBytes bounds the stored entries that are not applied, as during the transfer of a snapshot.
 	MaxSpoolBytes uint64
-	// RoutesDirectly sends commands and read-index requests to the primary and the voters, and not to the parent. That
-	// saves up to two hops each way, but the primary's frames then grow with the number of gateways, so it is off. It
-	// suits a few gateways that are far from the voters. See journal/gateway-tree.md.
-	RoutesDirectly bool
-	Random         *rand.Rand
-	Logger         *slog.Logger
+	Random        *rand.Rand
+	Logger        *slog.Logger
 }
 
 // Core is one start of a subscriber. It is not safe for concurrent use. The caller repeats: Advance, any number of

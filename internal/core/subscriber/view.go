@@ -30,11 +30,7 @@ func (c *Core) updateView() {
 	if status := c.parent.Status; status != nil && !isSilent && !c.isExcluded() && c.stopReason == nil {
 		view.Primary, view.Term, view.CreditBytes = status.Primary, status.Term, int(status.CreditBytes)
 		view.LeaseClock, view.StateFormat = time.Duration(status.LeaseClockNs), status.StateFormat
-		if c.options.RoutesDirectly {
-			view.Membership, view.AppliedTerm = c.members.configuration.GetMembership(), c.applied.Position().Term
-		} else {
-			view.Parent, view.RouteEpoch = c.parent.Name, status.RouteEpoch
-		}
+		view.Parent, view.RouteEpoch = c.parent.Name, status.RouteEpoch
 	}
 	if view != c.view {
 		c.view = view

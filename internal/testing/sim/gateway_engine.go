@@ -28,8 +28,8 @@ func (e gatewayEngine) open(voter consensus.Options) (node.Attach, error) {
 	options := subscriber.Options{
 		Name: voter.Name, Zone: e.host.getZoneName(), Voters: s.hosts[len(s.hosts)-1].peers, Timing: voter.Timing,
 		PeerAddress: voter.Name + ":7601", ClientAddress: voter.Name,
-		MaxSpoolBytes: cmp.Or(s.maxSpoolBytes, math.MaxUint64), RoutesDirectly: s.routesDirectly,
-		Random: voter.Random, Logger: voter.Logger,
+		MaxSpoolBytes: cmp.Or(s.maxSpoolBytes, math.MaxUint64),
+		Random:        voter.Random, Logger: voter.Logger,
 	}
 	if !e.host.isGateway {
 		options.IsMember, options.Voters, options.PeerAddress = true, voter.Peers, voter.Peers[voter.Name]

@@ -27,7 +27,7 @@ func RunTreeSeed(seed uint64, trace io.Writer) Result {
 		chosen := s.drawSettings()
 		chosen.zoneCount = drawElement(s.random, 1, 1, 2, 3)
 		chosen.zoneLatency = drawElement(s.random, 0, time.Millisecond, 10*time.Millisecond)
-		chosen.routesDirectly, chosen.maxSpoolBytes = s.drawBool(0.15), drawElement[uint64](s.random, 0, 0, 1<<10)
+		chosen.maxSpoolBytes = drawElement[uint64](s.random, 0, 0, 1<<10)
 		s.startCell(chosen)
 		s.addGateways(drawElement(s.random, 1, 2, 3, 3, 4, 4, 7, 7, 9))
 		s.runRandomSchedule(seed)

@@ -85,9 +85,8 @@ type settings struct {
 	// The members are spread evenly over zoneCount zones, between which a packet takes zoneLatency longer.
 	zoneCount   int
 	zoneLatency time.Duration
-	// routesDirectly and maxSpoolBytes are subscriber.Options. The latter is unlimited if it is 0.
-	routesDirectly bool
-	maxSpoolBytes  uint64
+	// maxSpoolBytes is that of subscriber.Options, or 0 for no limit.
+	maxSpoolBytes uint64
 }
 
 type simulation struct {

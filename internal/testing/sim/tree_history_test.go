@@ -59,15 +59,10 @@ func (s *simulation) giveLostHistory(gateway *host, termOffset uint64) (resume f
 }
 
 func TestGatewayWithALostHistoryAnswersNothing(t *testing.T) {
-	for _, test := range []struct {
-		termOffset     uint64
-		routesDirectly bool
-	}{{0, false}, {1, false}, {1, true}} {
-		chosen := newTreeSettings(3)
-		chosen.routesDirectly = test.routesDirectly
+	for termOffset := range uint64(2) {
 		requireScenario(t, func(s *simulation) {
-			leaf := s.startTree(chosen, 8)
-			resume := s.giveLostHistory(leaf, test.termOffset)
+			leaf := s.startTree(newTreeSettings(3), 8)
+			resume := s.giveLostHistory(leaf, termOffset)
 			s.requireSuccess(s.sendOnce(s.findPrimary(), s.newPutRequest(filePaths[0])))
 			read := s.sendOnce(leaf, newGetRequest(filePaths[0]))
 			s.runFor(20 * time.Millisecond)

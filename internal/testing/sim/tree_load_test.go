@@ -14,7 +14,7 @@ import (
 type treeLoad struct {
 	gatewayCount, zoneCount int
 	// usesLearners makes the gateways gateway-only members of the Raft configuration.
-	usesLearners, routesDirectly bool
+	usesLearners bool
 	// killCount kills of the primary follow the measurement of the traffic.
 	killCount int
 	// hasSlowVoter slows the processor of one parent before the measurement.
@@ -36,7 +36,7 @@ func (s *simulation) measureTreeLoad(load treeLoad) (traffic treeTraffic) {
 	chosen.linkLatency, chosen.cachesWholeLog = time.Millisecond, true
 	chosen.clientWeight = referenceWorkerCount / clientCount
 	chosen.zoneCount, chosen.zoneLatency = load.zoneCount, time.Millisecond/2
-	chosen.routesDirectly, chosen.withholdsUpgrade = load.routesDirectly, load.usesLearners
+	chosen.withholdsUpgrade = load.usesLearners
 	s.startHealthyCell(chosen)
 	if load.usesLearners {
 		s.clientEndpoints = s.addGatewayOnlyMembers(load.gatewayCount)
@@ -118,7 +118,6 @@ func BenchmarkTreeDesigns(b *testing.B) {
 			treeLoad
 		}{
 			{"learners", treeLoad{usesLearners: true, killCount: 2}},
-			{"direct", treeLoad{routesDirectly: true, killCount: 2}},
 			{"tree", treeLoad{killCount: 2}},
 			{"tree with a slow parent", treeLoad{hasSlowVoter: true}},
 		} {
