@@ -35,7 +35,8 @@ func (c *Core) selectParent() {
 	previous := c.parent.Name
 	c.parent = c.parents.Select(c.now, c.log.Last().Index+1)
 	if c.parent.Name != previous {
-		c.options.Logger.Info("the parent has changed", "parent", c.parent.Name, "previous", previous)
+		c.options.Logger.Info("the parent has changed",
+			"parent", c.parent.Name, "previous", previous, "reason", c.parent.ChangeReason)
 		c.stream.restart()
 	}
 	if c.parent.Name != "" {

@@ -8,11 +8,11 @@ import (
 
 const (
 	// delayWindow is the time of which a delay meter takes the maximum, because stalls set the p99.
-	delayWindow = 250 * time.Millisecond
+	delayWindow = 200 * time.Millisecond
 	// delayWindowCount is the time constant of the mean, and the number of windows before that is valid.
-	delayWindowCount = 8
+	delayWindowCount = 5
 	// minSlowWindowCount consecutive windows make a candidate slow. The means of equally slow ones differ briefly.
-	minSlowWindowCount = 6
+	minSlowWindowCount = 7
 	// A sample counts as at most twice the mean plus maxDelayIncrease, so that one stall makes no candidate slow.
 	maxDelayIncrease = 40 * time.Millisecond
 	// maxDelay bounds the mean, and with it the timeouts of a candidate.

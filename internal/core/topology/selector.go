@@ -16,13 +16,14 @@ const (
 	// parent resends the pending commands, so under overload a subscriber makes at most one in this time.
 	recoveryTime = time.Second
 	// maxHoldTime bounds the backoff of repeated changes of the parent.
-	maxHoldTime = 2 * time.Second
+	maxHoldTime       = 2 * time.Second
+	roundTripInterval = 10 * time.Second
 	// minHealthyContactCount is that of the parent and the second parent.
 	minHealthyContactCount = 2
 	// maxHealthyContactCount lets a child of a voter compare all backups of five voters.
 	maxHealthyContactCount = 4
-	// lateDelayFactor times the usual delay of the best similar candidate is added to the timeouts of a candidate, so
-	// that no child moves while all are equally slow.
+	// lateDelayFactor times the usual delay of the best similar candidate, or times the transfer time of the entries,
+	// is added to the timeouts of a candidate, so that no child moves while all are equally slow.
 	lateDelayFactor = 2
 )
 
@@ -45,6 +46,11 @@ const (
 	gradeUnusable
 )
 
+var changeReasonByGrade = map[grade]string{
+	gradeHealthy: "slower, farther or busier", gradeLateParent: "late", gradePrimary: "primary",
+	gradeLacksEntries: "lacks entries", gradeCutOff: "cut off", gradeSilentParent: "silent", gradeUnusable: "unusable",
+}
+
 type candidate struct {
 	Member
 	// status is the latest from a contact, received at heardAt. It is nil before the first, and after a crash.
@@ -61,7 +67,8 @@ type candidate struct {
 	recoversAt time.Duration
 	grade      grade
 
-	roundTrip distance.RoundTrip
+	roundTrip       distance.RoundTrip
+	nextRoundTripAt time.Duration
 	// rank is the result of rankMember.
 	rank  int
 	delay delayMeter
@@ -101,6 +108,7 @@ type Selector struct {
 	selectedAt, reviewAt time.Duration
 	// improvement restarts whenever a review chooses a faster or nearer parent, and delays the next such choice.
 	improvement backoff
+	transfers   transferMeter
 }
 
 // SetCandidates takes a result of ListParents.
@@ -136,10 +144,18 @@ func (s *Selector) RecordStatus(name string, status *peerwire.ParentStatus, now 
 		c.targetIndex, c.routedAt = 0, now
 	}
 	if status.SubscriptionSentAtNs != 0 {
-		c.roundTrip.AddSample(now - time.Duration(status.SubscriptionSentAtNs))
+		c.recordRoundTrip(now, now-time.Duration(status.SubscriptionSentAtNs))
 	}
 	c.status, c.heardAt = status, now
 	return true
+}
+
+// recordRoundTrip keeps few of the longer samples, so that a queue of several seconds is not taken for distance.
+func (c *candidate) recordRoundTrip(now, sample time.Duration) {
+	if now >= c.nextRoundTripAt || sample < c.roundTrip.GetMinimum() {
+		c.roundTrip.AddSample(sample)
+		c.nextRoundTripAt = now + roundTripInterval
+	}
 }
 
 // ReportDown reports that the process of the member called name has ended.
@@ -155,6 +171,8 @@ type Parent struct {
 	Status *peerwire.ParentStatus
 	// IsSilent says that Status is outdated, and no other candidate answers.
 	IsSilent bool
+	// ChangeReason describes the previous parent, if this call of Select has replaced it.
+	ChangeReason string
 }
 
 // Select updates the parent and the contacts of a subscriber that needs the entries from nextIndex on.
@@ -162,6 +180,9 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	bestIndex, hasPrimary := s.findBestProgress(now)
 	s.measureDelays(now, bestIndex)
 	s.rankCandidates()
+	if s.parent != nil {
+		s.transfers.recordStatus(s.parent.heardAt, s.parent.status.GetConfirmed().GetIndex(), nextIndex)
+	}
 	var best *candidate
 	for _, c := range s.candidates {
 		if c.Name == s.primary {
@@ -179,16 +200,20 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	if best == s.parent && best != nil && best.grade == gradeHealthy && now >= max(s.reviewAt, s.hold.endsAt) {
 		best = s.reviewParent(now)
 	}
+	var changeReason string
+	if s.parent != nil && s.parent != best {
+		changeReason = changeReasonByGrade[s.parent.grade]
+	}
 	s.parent = best
 	if best == nil {
 		s.updateContacts(now)
-		return Parent{}
+		return Parent{ChangeReason: changeReason}
 	}
 	if best.status.Primary != "" {
 		s.primary, s.routedAt = best.status.Primary, now
 	}
 	s.updateContacts(now)
-	return Parent{best.Name, best.status, best.grade == gradeSilentParent}
+	return Parent{best.Name, best.status, best.grade == gradeSilentParent, changeReason}
 }
 
 // applyBackoff returns best, or the parent if that is held. On full links every candidate is late or silent in turn,
@@ -225,7 +250,7 @@ func (s *Selector) gradeCandidate(c *candidate, now time.Duration, nextIndex uin
 	if c.status == nil {
 		return gradeUnusable
 	}
-	slack := lateDelayFactor * s.findLeastDelay(c)
+	slack := lateDelayFactor * max(s.findLeastDelay(c), s.transfers.getTransferTime(now))
 	isSilent, isCutOff := now-c.heardAt > s.SilenceTimeout+slack, now-c.routedAt > s.MaxDelay+slack
 	isLate := now-c.targetSetAt > s.MaxDelay+slack
 	if isSilent || isCutOff || isLate || !c.status.AcceptsChildren {

@@ -40,7 +40,8 @@ func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
 		require.Equal(t, test.expectedVoterChildCount, voterChildCount, "%+v", test)
 		for _, gateway := range members[5:] {
 			for _, candidate := range ListParents(gateway, members) {
-				require.Equal(t, !candidate.IsVoter, isVoterChild[candidate.Name], "%s of %s", candidate.Name, gateway.Name)
+				require.Equal(t, !candidate.IsVoter, isVoterChild[candidate.Name],
+					"%s of %s", candidate.Name, gateway.Name)
 			}
 		}
 	}
@@ -175,7 +176,9 @@ func TestChangesOfParentBackOffWhileEachParentFallsSilent(t *testing.T) {
 func TestMeasuredRoundTripsOverrideZoneLabels(t *testing.T) {
 	f := newSelectorFixture()
 	f.roundTripByName = map[string]time.Duration{"a": 70 * time.Millisecond, "b": 30 * time.Millisecond}
-	f.run(time.Second)
+	f.run(5 * time.Second)
+	require.Equal(t, "a", f.parent.Name, "a queue is no distance")
+	f.run(8 * roundTripInterval)
 	require.Equal(t, "c", f.parent.Name)
 }
 

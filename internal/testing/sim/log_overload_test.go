@@ -35,6 +35,7 @@ type overloadResult struct {
 	// backlogTime is from the end of the load to its last result, and recoveredLatency that of a write 2 s later.
 	backlogTime, recoveredLatency              time.Duration
 	unknownCount, jeopardyCount, electionCount int
+	parentChangeCount                          int
 }
 
 // writeLoad sends single copies of writes to endpoints in turn, as HTTP callers do.
@@ -128,7 +129,7 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 		probes = append(probes, s.addClientWithSession(wire.DefaultSessionLease))
 	}
 	s.runFor(time.Second)
-	electionCount := s.result.Coverage["became primary"]
+	electionCount, parentChangeCount := s.result.Coverage["became primary"], s.result.Coverage[stateParentChanged]
 
 	writes.start()
 	var smallLatencies []time.Duration
@@ -158,6 +159,7 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 	result.bytesPerSecond = float64(writes.succeededCount*load.fileCount*load.fileBytes) / load.duration.Seconds()
 	result.unknownCount, result.jeopardyCount = writes.unknownCount, s.result.Coverage[stateJeopardy]
 	result.electionCount = s.result.Coverage["became primary"] - electionCount
+	result.parentChangeCount = s.result.Coverage[stateParentChanged] - parentChangeCount
 	return result
 }
 
@@ -231,6 +233,7 @@ func BenchmarkLogOverload(b *testing.B) {
 				b.ReportMetric(float64(result.unknownCount), "unknown")
 				b.ReportMetric(float64(result.jeopardyCount), "jeopardies")
 				b.ReportMetric(float64(result.electionCount), "elections")
+				b.ReportMetric(float64(result.parentChangeCount), "parent-changes")
 			})
 		}
 	}

@@ -68,11 +68,11 @@ func (s *simulation) stealProcessor(h *host) {
 	s.schedule(nil, 2*slice, func() { s.stealProcessor(h) })
 }
 
-// delayMessages adds 15 ms to each message from h.
+// delayMessages adds 20 ms to each message from h.
 func (s *simulation) delayMessages(h *host) {
 	s.network.addRule(&linkRule{
 		matches: func(from, _ *host, _ *peerwire.PeerMessage) bool { return from == h },
-		delay:   15 * time.Millisecond,
+		delay:   20 * time.Millisecond,
 	})
 }
 
