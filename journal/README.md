@@ -111,7 +111,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## HTTP
 
 - [http-adapter](http-adapter.md): The HTTP adapter parses strictly.
-- [http-lock-wait](http-lock-wait.md): A waiting acquire is one HTTP request.
+- [http-lock-wait](http-lock-wait.md): A waiting acquire is one HTTP request. **Partly superseded** by the next entry.
+- [lock-wait-in-the-state-machine](lock-wait-in-the-state-machine.md): The state stores the deadline and the result of a waiting acquire.
 - [http-client-protocol](http-client-protocol.md): HTTP is a full client protocol. **Partly superseded** by [http-version-and-planned-stops](http-version-and-planned-stops.md).
 - [http-overload](http-overload.md): An HTTP fleet that overloads the cell. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
 - [http-on-socket-loops](http-on-socket-loops.md): HTTP/2 runs on the socket loops.

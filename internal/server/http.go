@@ -16,8 +16,18 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := httpapi.NewHandler(httpapi.Config{
 		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Audit: s.audit, Loopback: isLoopback(listener.Addr()),
 		GetHello: s.service.GetHello, ReportOverload: s.service.ReportOverload,
+		GetPosition: s.getPosition,
 	})
 	return s.service.ServeAPI(ctx, listener, s.config.Credentials, handler)
+}
+
+func (s *server) getPosition() (index uint64, format uint32) {
+	machine := s.machine.Load()
+	if machine == nil {
+		return 0, 0
+	}
+	position := machine.Position()
+	return position.Index, position.Format
 }
 
 func serveDebugHandler(ctx context.Context, listener net.Listener) error {

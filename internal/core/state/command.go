@@ -21,13 +21,13 @@ func (m *Machine) execute(request *wire.Request, caller *logwire.Caller) *wire.E
 		}
 		return m.files.ExecuteTransaction(operation.Transaction, caller)
 	case *wire.Request_Acquire:
-		return m.locks.Acquire(operation.Acquire, request.Id, caller)
+		return m.acquire(request, caller)
 	case *wire.Request_Release:
 		return m.locks.Release(operation.Release, caller)
 	case *wire.Request_RenewSessions:
 		return m.sessions.Renew(operation.RenewSessions, caller)
 	case *wire.Request_CancelAcquire:
-		return m.cancelAcquire(operation.CancelAcquire, caller)
+		return m.cancelAcquire(operation.CancelAcquire, request.AcquireAttempt, caller)
 	case *wire.Request_CreateSession:
 		return m.sessions.Create(operation.CreateSession, caller)
 	case *wire.Request_CloseSession:
@@ -57,8 +57,18 @@ func (m *Machine) isOwnRepeatWithoutID(request *wire.Request, caller *logwire.Ca
 	return err == nil
 }
 
-func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *logwire.Caller) *wire.Error {
-	isEarly, err := m.locks.CancelAcquire(request, caller)
+func (m *Machine) acquire(request *wire.Request, caller *logwire.Caller) *wire.Error {
+	err := m.locks.Acquire(request.GetAcquire(), request.Id, caller)
+	if err == nil && request.Id.GetSessionId() == 0 {
+		m.locks.StartWait(request, caller)
+	}
+	return err
+}
+
+func (m *Machine) cancelAcquire(
+	request *wire.CancelAcquire, attempt *wire.AcquireAttempt, caller *logwire.Caller,
+) *wire.Error {
+	isEarly, err := m.locks.CancelAcquire(request, attempt, caller)
 	if isEarly {
 		return m.results.RecordCancellation(request.AcquireId, caller)
 	}

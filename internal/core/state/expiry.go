@@ -26,6 +26,7 @@ func (m *Machine) performExpiryBatch(commandCount int, hasExpiryBatch bool) {
 	countRecords := func(r slab.Reference) int { return m.sessions.Get(r).CountRecords() }
 	m.performSteps(budget, hasExpiryBatch, m.sessions.FindRemovable, m.removeSession, countRecords)
 	m.performSteps(budget, hasExpiryBatch, m.locks.FindDueLock, m.locks.EndLockDelay, m.locks.GetWaiterCount)
+	m.performSteps(budget, hasExpiryBatch, m.locks.FindDueWaiter, m.locks.ExpireWaiter, m.locks.CountAffectedWaiters)
 	// A command retains at most two results, so removal keeps up with any load.
 	m.results.ExpireResultRuns(m.results.ExpireQueuedResults(budget/txn.ChangeWork + commandCount + 1))
 	if hasExpiryBatch {
@@ -52,5 +53,5 @@ func (m *Machine) performSteps(
 
 func (m *Machine) hasDueExpiry() bool {
 	return m.sessions.FindRemovable() != slab.None || m.locks.FindDueLock() != slab.None ||
-		m.results.HasDueRetainedResult() || m.quotas.FindCounting() != nil
+		m.locks.FindDueWaiter() != slab.None || m.results.HasDueRetainedResult() || m.quotas.FindCounting() != nil
 }

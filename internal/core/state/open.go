@@ -48,8 +48,9 @@ func newMachine(store kv.Store, tx *txn.Txn) *Machine {
 	m.trees = files.NewTreeReader(store, m.acl)
 	m.results = results.NewTable(tx, m.acl, m.quotas, m.sessions, results.Executor{
 		Execute: m.execute, CheckDiskPressure: m.checkDiskPressure, IsRemoval: m.isRemoval,
-		ReadChargedBytes: m.files.ReadChargedBytes,
+		ReadChargedBytes: m.files.ReadChargedBytes, ResumeWait: m.locks.ResumeWait,
 	})
+	m.locks.SetResultStore(m.results)
 	return m
 }
 

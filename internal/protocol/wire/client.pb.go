@@ -406,7 +406,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52, 0}
+	return file_client_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Event_Cause int32
@@ -502,7 +502,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52, 1}
+	return file_client_proto_rawDescGZIP(), []int{53, 1}
 }
 
 type ChangeGroup_Action int32
@@ -579,7 +579,7 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54, 0}
+	return file_client_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type ShardAssignment_Action int32
@@ -638,7 +638,7 @@ func (x ShardAssignment_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardAssignment_Action.Descriptor instead.
 func (ShardAssignment_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64, 0}
+	return file_client_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type ListShards_Filter int32
@@ -687,7 +687,7 @@ func (x ListShards_Filter) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListShards_Filter.Descriptor instead.
 func (ListShards_Filter) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73, 0}
+	return file_client_proto_rawDescGZIP(), []int{74, 0}
 }
 
 // A shard has the last of these states that applies.
@@ -743,7 +743,7 @@ func (x ShardOwner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardOwner_State.Descriptor instead.
 func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75, 0}
+	return file_client_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type Administer_Action int32
@@ -801,7 +801,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96, 0}
+	return file_client_proto_rawDescGZIP(), []int{97, 0}
 }
 
 type ClientHello struct {
@@ -1301,6 +1301,8 @@ type Request struct {
 	SessionSecret []byte `protobuf:"bytes,16,opt,name=session_secret,json=sessionSecret,proto3" json:"session_secret,omitempty"`
 	// Transactions only. Copies of a request may differ in it.
 	FileGuard *FileGuard `protobuf:"bytes,90,opt,name=file_guard,json=fileGuard,proto3" json:"file_guard,omitempty"`
+	// Acquire and CancelAcquire only, from state format 6 on. Copies of a request may differ in it.
+	AcquireAttempt *AcquireAttempt `protobuf:"bytes,91,opt,name=acquire_attempt,json=acquireAttempt,proto3" json:"acquire_attempt,omitempty"`
 	// Asks for Response.timing. Only for a connection with ServerHello.reports_timing. Copies may differ in it.
 	ReportTiming bool `protobuf:"varint,98,opt,name=report_timing,json=reportTiming,proto3" json:"report_timing,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -1410,6 +1412,13 @@ func (x *Request) GetSessionSecret() []byte {
 func (x *Request) GetFileGuard() *FileGuard {
 	if x != nil {
 		return x.FileGuard
+	}
+	return nil
+}
+
+func (x *Request) GetAcquireAttempt() *AcquireAttempt {
+	if x != nil {
+		return x.AcquireAttempt
 	}
 	return nil
 }
@@ -2823,8 +2832,10 @@ type Error struct {
 	Sequencer uint64 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	// HISTORY_COMPACTED: the lowest after_revision that a Watch accepts. It is 0 if the cursor was ahead of the cell.
 	OldestRevision uint64 `protobuf:"varint,4,opt,name=oldest_revision,json=oldestRevision,proto3" json:"oldest_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// FAILED_PRECONDITION: the log index of the attempt that has overtaken this one. See AcquireAttempt.
+	SupersedingIndex uint64 `protobuf:"varint,5,opt,name=superseding_index,json=supersedingIndex,proto3" json:"superseding_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2881,6 +2892,13 @@ func (x *Error) GetSequencer() uint64 {
 func (x *Error) GetOldestRevision() uint64 {
 	if x != nil {
 		return x.OldestRevision
+	}
+	return 0
+}
+
+func (x *Error) GetSupersedingIndex() uint64 {
+	if x != nil {
+		return x.SupersedingIndex
 	}
 	return 0
 }
@@ -4574,6 +4592,64 @@ func (x *Acquire) GetLockDelayMs() uint32 {
 	return 0
 }
 
+// AcquireAttempt describes the copy of an HTTP request for which a replica sends an Acquire or a CancelAcquire.
+type AcquireAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What remains of wait_ms. The cell removes the waiter of an Acquire after this time on the lease clock, and stores
+	// the end of the wait as the result of its key. A CancelAcquire with waiter_id is a timeout if this is 0, and otherwise
+	// a disconnect, after which the next copy with the key joins the queue again.
+	RemainingWaitMs uint32 `protobuf:"varint,1,opt,name=remaining_wait_ms,json=remainingWaitMs,proto3" json:"remaining_wait_ms,omitempty"`
+	// The replica's applied index when the copy arrived. An Acquire without an ID fails with Error.superseding_index if
+	// its session has made an attempt without an ID on the same lock since then.
+	ArrivalIndex  uint64 `protobuf:"varint,2,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireAttempt) Reset() {
+	*x = AcquireAttempt{}
+	mi := &file_client_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireAttempt) ProtoMessage() {}
+
+func (x *AcquireAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireAttempt.ProtoReflect.Descriptor instead.
+func (*AcquireAttempt) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *AcquireAttempt) GetRemainingWaitMs() uint32 {
+	if x != nil {
+		return x.RemainingWaitMs
+	}
+	return 0
+}
+
+func (x *AcquireAttempt) GetArrivalIndex() uint64 {
+	if x != nil {
+		return x.ArrivalIndex
+	}
+	return 0
+}
+
 type AcquireResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the session is queued.
@@ -4584,7 +4660,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4672,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4685,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -4631,7 +4707,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4719,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4732,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -4684,7 +4760,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4772,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4785,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Release) GetPath() string {
@@ -4753,7 +4829,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4841,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4854,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -4825,7 +4901,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4913,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4926,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLock) GetPath() string {
@@ -4871,7 +4947,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +4959,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +4972,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -4927,7 +5003,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5015,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5028,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -5005,7 +5081,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5093,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5106,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -5086,7 +5162,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5174,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5187,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -5145,7 +5221,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5157,7 +5233,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5170,7 +5246,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -5198,7 +5274,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5286,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5299,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -5257,7 +5333,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5269,7 +5345,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5282,7 +5358,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -5318,7 +5394,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5406,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5419,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Watch) GetPath() string {
@@ -5397,7 +5473,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5485,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5498,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -5474,7 +5550,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5562,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5575,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -5600,7 +5676,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5612,7 +5688,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5625,7 +5701,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GroupSettings) GetShardCount() uint32 {
@@ -5693,7 +5769,7 @@ type ChangeGroup struct {
 
 func (x *ChangeGroup) Reset() {
 	*x = ChangeGroup{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5781,7 @@ func (x *ChangeGroup) String() string {
 func (*ChangeGroup) ProtoMessage() {}
 
 func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5794,7 @@ func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
 func (*ChangeGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ChangeGroup) GetAction() ChangeGroup_Action {
@@ -5781,7 +5857,7 @@ type ShardCost struct {
 
 func (x *ShardCost) Reset() {
 	*x = ShardCost{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5793,7 +5869,7 @@ func (x *ShardCost) String() string {
 func (*ShardCost) ProtoMessage() {}
 
 func (x *ShardCost) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +5882,7 @@ func (x *ShardCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCost.ProtoReflect.Descriptor instead.
 func (*ShardCost) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShardCost) GetIndex() uint32 {
@@ -5850,7 +5926,7 @@ type JoinGroup struct {
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5862,7 +5938,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5875,7 +5951,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -5953,7 +6029,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5965,7 +6041,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5978,7 +6054,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -6008,7 +6084,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6096,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6109,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -6068,7 +6144,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6080,7 +6156,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6169,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -6137,7 +6213,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6149,7 +6225,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6162,7 +6238,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -6213,7 +6289,7 @@ type ReportPreparations struct {
 
 func (x *ReportPreparations) Reset() {
 	*x = ReportPreparations{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6225,7 +6301,7 @@ func (x *ReportPreparations) String() string {
 func (*ReportPreparations) ProtoMessage() {}
 
 func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6238,7 +6314,7 @@ func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPreparations.ProtoReflect.Descriptor instead.
 func (*ReportPreparations) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReportPreparations) GetPath() string {
@@ -6274,7 +6350,7 @@ type ShardPreparation struct {
 
 func (x *ShardPreparation) Reset() {
 	*x = ShardPreparation{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6286,7 +6362,7 @@ func (x *ShardPreparation) String() string {
 func (*ShardPreparation) ProtoMessage() {}
 
 func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6299,7 +6375,7 @@ func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPreparation.ProtoReflect.Descriptor instead.
 func (*ShardPreparation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShardPreparation) GetIndex() uint32 {
@@ -6337,7 +6413,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6425,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6438,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -6399,7 +6475,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +6487,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6424,7 +6500,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -6475,7 +6551,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6487,7 +6563,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6500,7 +6576,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -6542,7 +6618,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6554,7 +6630,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6567,7 +6643,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -6601,7 +6677,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6613,7 +6689,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6626,7 +6702,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -6667,7 +6743,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6679,7 +6755,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6692,7 +6768,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -6812,7 +6888,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6824,7 +6900,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6837,7 +6913,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -6876,7 +6952,7 @@ type GroupDetail struct {
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6888,7 +6964,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6901,7 +6977,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -6956,7 +7032,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6968,7 +7044,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6981,7 +7057,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -7024,7 +7100,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7036,7 +7112,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7049,7 +7125,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -7191,7 +7267,7 @@ type ListShards struct {
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7203,7 +7279,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7216,7 +7292,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListShards) GetPath() string {
@@ -7258,7 +7334,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7270,7 +7346,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7283,7 +7359,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -7329,7 +7405,7 @@ type ShardOwner struct {
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7341,7 +7417,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7354,7 +7430,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -7452,7 +7528,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7464,7 +7540,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7477,7 +7553,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -7507,7 +7583,7 @@ type WorkerShards struct {
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7519,7 +7595,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7532,7 +7608,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -7578,7 +7654,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7666,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7679,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -7616,7 +7692,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7628,7 +7704,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7641,7 +7717,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -7664,7 +7740,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7752,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7689,7 +7765,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -7710,7 +7786,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7722,7 +7798,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7735,7 +7811,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *AclRule) GetPath() string {
@@ -7769,7 +7845,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7781,7 +7857,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7794,7 +7870,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -7812,7 +7888,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7824,7 +7900,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7837,7 +7913,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 type AclList struct {
@@ -7849,7 +7925,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7861,7 +7937,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7874,7 +7950,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -7896,7 +7972,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7908,7 +7984,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7921,7 +7997,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -7962,7 +8038,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7974,7 +8050,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7987,7 +8063,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -8012,7 +8088,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8024,7 +8100,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8037,7 +8113,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -8085,7 +8161,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8097,7 +8173,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8110,7 +8186,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 type QuotaList struct {
@@ -8124,7 +8200,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8136,7 +8212,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8149,7 +8225,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -8188,7 +8264,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8200,7 +8276,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8213,7 +8289,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Quota) GetPath() string {
@@ -8303,7 +8379,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8315,7 +8391,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8328,7 +8404,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -8354,7 +8430,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8366,7 +8442,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8379,7 +8455,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -8432,7 +8508,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8444,7 +8520,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8457,7 +8533,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 type InitializeCell struct {
@@ -8471,7 +8547,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8483,7 +8559,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8496,7 +8572,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -8518,7 +8594,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8530,7 +8606,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8543,7 +8619,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -8569,7 +8645,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8581,7 +8657,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8594,7 +8670,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -8645,7 +8721,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8657,7 +8733,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8670,7 +8746,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -8711,7 +8787,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8723,7 +8799,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8736,7 +8812,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -8809,7 +8885,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8821,7 +8897,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8834,7 +8910,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{99}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -8888,7 +8964,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8900,7 +8976,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8913,7 +8989,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{100}
+	return file_client_proto_rawDescGZIP(), []int{101}
 }
 
 type BackupChunk struct {
@@ -8927,7 +9003,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8939,7 +9015,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8952,7 +9028,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{101}
+	return file_client_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -9009,7 +9085,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9021,7 +9097,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9034,7 +9110,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{102}
+	return file_client_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -9178,7 +9254,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9190,7 +9266,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9203,7 +9279,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{103}
+	return file_client_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -9265,7 +9341,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +9353,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +9366,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{104}
+	return file_client_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -9419,7 +9495,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[105]
+	mi := &file_client_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9431,7 +9507,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[105]
+	mi := &file_client_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9444,7 +9520,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{105}
+	return file_client_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -9526,13 +9602,14 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"idle_voter\x18\n" +
 	" \x01(\tR\tidleVoter\x12\x1a\n" +
-	"\bshedding\x18\v \x01(\bR\bshedding\"\xce\x17\n" +
+	"\bshedding\x18\v \x01(\bR\bshedding\"\x94\x18\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
 	"\x0esession_secret\x18\x10 \x01(\fR\rsessionSecret\x125\n" +
 	"\n" +
-	"file_guard\x18Z \x01(\v2\x16.lockcell.v1.FileGuardR\tfileGuard\x12#\n" +
+	"file_guard\x18Z \x01(\v2\x16.lockcell.v1.FileGuardR\tfileGuard\x12D\n" +
+	"\x0facquire_attempt\x18[ \x01(\v2\x1b.lockcell.v1.AcquireAttemptR\x0eacquireAttempt\x12#\n" +
 	"\rreport_timing\x18b \x01(\bR\freportTiming\x12<\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.lockcell.v1.TransactionH\x00R\vtransaction\x120\n" +
 	"\aacquire\x18\x04 \x01(\v2\x14.lockcell.v1.AcquireH\x00R\aacquire\x120\n" +
@@ -9646,12 +9723,13 @@ const file_client_proto_rawDesc = "" +
 	"failoverUs\x12\x1b\n" +
 	"\tquorum_us\x18\x04 \x01(\rR\bquorumUs\x12\x17\n" +
 	"\async_us\x18\x05 \x01(\rR\x06syncUs\x12\x19\n" +
-	"\bapply_us\x18\x06 \x01(\rR\aapplyUs\"\x8f\x01\n" +
+	"\bapply_us\x18\x06 \x01(\rR\aapplyUs\"\xbc\x01\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\x12'\n" +
-	"\x0foldest_revision\x18\x04 \x01(\x04R\x0eoldestRevision\"\x81\x01\n" +
+	"\x0foldest_revision\x18\x04 \x01(\x04R\x0eoldestRevision\x12+\n" +
+	"\x11superseding_index\x18\x05 \x01(\x04R\x10supersedingIndex\"\x81\x01\n" +
 	"\vTransaction\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.lockcell.v1.ConditionR\n" +
@@ -9796,7 +9874,10 @@ const file_client_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\x0e2\x15.lockcell.v1.LockModeR\x04mode\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\"\n" +
-	"\rlock_delay_ms\x18\x06 \x01(\rR\vlockDelayMs\"-\n" +
+	"\rlock_delay_ms\x18\x06 \x01(\rR\vlockDelayMs\"a\n" +
+	"\x0eAcquireAttempt\x12*\n" +
+	"\x11remaining_wait_ms\x18\x01 \x01(\rR\x0fremainingWaitMs\x12#\n" +
+	"\rarrival_index\x18\x02 \x01(\x04R\farrivalIndex\"-\n" +
 	"\rAcquireResult\x12\x1c\n" +
 	"\tsequencer\x18\x01 \x01(\x04R\tsequencer\"=\n" +
 	"\bWaitLock\x12\x12\n" +
@@ -10362,7 +10443,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                   // 0: lockcell.v1.Code
 	(LockMode)(0),               // 1: lockcell.v1.LockMode
@@ -10414,74 +10495,75 @@ var file_client_proto_goTypes = []any{
 	(*SessionInfo)(nil),         // 47: lockcell.v1.SessionInfo
 	(*SessionList)(nil),         // 48: lockcell.v1.SessionList
 	(*Acquire)(nil),             // 49: lockcell.v1.Acquire
-	(*AcquireResult)(nil),       // 50: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),            // 51: lockcell.v1.WaitLock
-	(*Release)(nil),             // 52: lockcell.v1.Release
-	(*CancelAcquire)(nil),       // 53: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),             // 54: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),      // 55: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),            // 56: lockcell.v1.LockInfo
-	(*LockClaim)(nil),           // 57: lockcell.v1.LockClaim
-	(*ListLocks)(nil),           // 58: lockcell.v1.ListLocks
-	(*LockList)(nil),            // 59: lockcell.v1.LockList
-	(*GetLockHistory)(nil),      // 60: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),         // 61: lockcell.v1.LockHistory
-	(*Watch)(nil),               // 62: lockcell.v1.Watch
-	(*WatchBatch)(nil),          // 63: lockcell.v1.WatchBatch
-	(*Event)(nil),               // 64: lockcell.v1.Event
-	(*GroupSettings)(nil),       // 65: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),         // 66: lockcell.v1.ChangeGroup
-	(*ShardCost)(nil),           // 67: lockcell.v1.ShardCost
-	(*JoinGroup)(nil),           // 68: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),          // 69: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),       // 70: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),          // 71: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil),  // 72: lockcell.v1.ReportShardFailure
-	(*ReportPreparations)(nil),  // 73: lockcell.v1.ReportPreparations
-	(*ShardPreparation)(nil),    // 74: lockcell.v1.ShardPreparation
-	(*AssignShards)(nil),        // 75: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),     // 76: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),          // 77: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),          // 78: lockcell.v1.ListGroups
-	(*GroupList)(nil),           // 79: lockcell.v1.GroupList
-	(*GroupInfo)(nil),           // 80: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),            // 81: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),         // 82: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),            // 83: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),          // 84: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),          // 85: lockcell.v1.ListShards
-	(*ShardList)(nil),           // 86: lockcell.v1.ShardList
-	(*ShardOwner)(nil),          // 87: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),     // 88: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),        // 89: lockcell.v1.WorkerShards
-	(*Ping)(nil),                // 90: lockcell.v1.Ping
-	(*CancelCall)(nil),          // 91: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),       // 92: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),             // 93: lockcell.v1.AclRule
-	(*SetAcl)(nil),              // 94: lockcell.v1.SetAcl
-	(*ListAcls)(nil),            // 95: lockcell.v1.ListAcls
-	(*AclList)(nil),             // 96: lockcell.v1.AclList
-	(*Limits)(nil),              // 97: lockcell.v1.Limits
-	(*SetLimits)(nil),           // 98: lockcell.v1.SetLimits
-	(*SetQuota)(nil),            // 99: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),          // 100: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),           // 101: lockcell.v1.QuotaList
-	(*Quota)(nil),               // 102: lockcell.v1.Quota
-	(*GetUsage)(nil),            // 103: lockcell.v1.GetUsage
-	(*Usage)(nil),               // 104: lockcell.v1.Usage
-	(*GetStatus)(nil),           // 105: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),      // 106: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),         // 107: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),          // 108: lockcell.v1.Administer
-	(*GetTraffic)(nil),          // 109: lockcell.v1.GetTraffic
-	(*Traffic)(nil),             // 110: lockcell.v1.Traffic
-	(*TrafficRow)(nil),          // 111: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),          // 112: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),         // 113: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),       // 114: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),     // 115: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),        // 116: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),      // 117: lockcell.v1.ElectionTiming
+	(*AcquireAttempt)(nil),      // 50: lockcell.v1.AcquireAttempt
+	(*AcquireResult)(nil),       // 51: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),            // 52: lockcell.v1.WaitLock
+	(*Release)(nil),             // 53: lockcell.v1.Release
+	(*CancelAcquire)(nil),       // 54: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),             // 55: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),      // 56: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),            // 57: lockcell.v1.LockInfo
+	(*LockClaim)(nil),           // 58: lockcell.v1.LockClaim
+	(*ListLocks)(nil),           // 59: lockcell.v1.ListLocks
+	(*LockList)(nil),            // 60: lockcell.v1.LockList
+	(*GetLockHistory)(nil),      // 61: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),         // 62: lockcell.v1.LockHistory
+	(*Watch)(nil),               // 63: lockcell.v1.Watch
+	(*WatchBatch)(nil),          // 64: lockcell.v1.WatchBatch
+	(*Event)(nil),               // 65: lockcell.v1.Event
+	(*GroupSettings)(nil),       // 66: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),         // 67: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),           // 68: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),           // 69: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),          // 70: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),       // 71: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),          // 72: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),  // 73: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),  // 74: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),    // 75: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),        // 76: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),     // 77: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),          // 78: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),          // 79: lockcell.v1.ListGroups
+	(*GroupList)(nil),           // 80: lockcell.v1.GroupList
+	(*GroupInfo)(nil),           // 81: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),            // 82: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),         // 83: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),            // 84: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),          // 85: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),          // 86: lockcell.v1.ListShards
+	(*ShardList)(nil),           // 87: lockcell.v1.ShardList
+	(*ShardOwner)(nil),          // 88: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),     // 89: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),        // 90: lockcell.v1.WorkerShards
+	(*Ping)(nil),                // 91: lockcell.v1.Ping
+	(*CancelCall)(nil),          // 92: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),       // 93: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),             // 94: lockcell.v1.AclRule
+	(*SetAcl)(nil),              // 95: lockcell.v1.SetAcl
+	(*ListAcls)(nil),            // 96: lockcell.v1.ListAcls
+	(*AclList)(nil),             // 97: lockcell.v1.AclList
+	(*Limits)(nil),              // 98: lockcell.v1.Limits
+	(*SetLimits)(nil),           // 99: lockcell.v1.SetLimits
+	(*SetQuota)(nil),            // 100: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),          // 101: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),           // 102: lockcell.v1.QuotaList
+	(*Quota)(nil),               // 103: lockcell.v1.Quota
+	(*GetUsage)(nil),            // 104: lockcell.v1.GetUsage
+	(*Usage)(nil),               // 105: lockcell.v1.Usage
+	(*GetStatus)(nil),           // 106: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),      // 107: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),         // 108: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),          // 109: lockcell.v1.Administer
+	(*GetTraffic)(nil),          // 110: lockcell.v1.GetTraffic
+	(*Traffic)(nil),             // 111: lockcell.v1.Traffic
+	(*TrafficRow)(nil),          // 112: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),          // 113: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),         // 114: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),       // 115: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),     // 116: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),        // 117: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),      // 118: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -10491,150 +10573,151 @@ var file_client_proto_depIdxs = []int32{
 	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
 	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
 	25,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
-	23,  // 7: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	49,  // 8: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	52,  // 9: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	41,  // 10: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	53,  // 11: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	40,  // 12: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	43,  // 13: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	44,  // 14: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	94,  // 15: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	98,  // 16: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	66,  // 17: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	68,  // 18: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	69,  // 19: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	70,  // 20: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	72,  // 21: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	75,  // 22: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	73,  // 23: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
-	99,  // 24: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	29,  // 25: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	37,  // 26: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	54,  // 27: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	55,  // 28: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	58,  // 29: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	60,  // 30: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	46,  // 31: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	45,  // 32: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	95,  // 33: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	103, // 34: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	31,  // 35: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	34,  // 36: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	78,  // 37: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	81,  // 38: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	85,  // 39: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	88,  // 40: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	100, // 41: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	51,  // 42: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	62,  // 43: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	90,  // 44: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	91,  // 45: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	105, // 46: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	92,  // 47: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	106, // 48: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	108, // 49: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	112, // 50: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	107, // 51: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	109, // 52: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	22,  // 53: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	16,  // 54: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	14,  // 55: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	21,  // 56: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
-	27,  // 57: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	50,  // 58: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	42,  // 59: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	47,  // 60: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	30,  // 61: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	38,  // 62: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	56,  // 63: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	63,  // 64: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	17,  // 65: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	59,  // 66: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	61,  // 67: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	48,  // 68: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	96,  // 69: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	104, // 70: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	114, // 71: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	113, // 72: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	32,  // 73: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	35,  // 74: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	79,  // 75: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	82,  // 76: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	86,  // 77: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	89,  // 78: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	110, // 79: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	101, // 80: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 81: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	24,  // 82: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	26,  // 83: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 84: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 85: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	28,  // 86: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	28,  // 87: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	33,  // 88: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	28,  // 89: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	36,  // 90: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	33,  // 91: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	36,  // 92: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	39,  // 93: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	28,  // 94: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	47,  // 95: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 96: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	19,  // 97: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	19,  // 98: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
-	57,  // 99: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	57,  // 100: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 101: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	56,  // 102: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	64,  // 103: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	64,  // 104: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	35,  // 105: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 106: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 107: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 108: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	77,  // 109: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 110: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	65,  // 111: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	67,  // 112: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	65,  // 113: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	71,  // 114: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	74,  // 115: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	76,  // 116: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 117: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 118: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	80,  // 119: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	65,  // 120: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	80,  // 121: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	84,  // 122: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	83,  // 123: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 124: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	87,  // 125: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 126: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 127: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	71,  // 128: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	74,  // 129: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	93,  // 130: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	93,  // 131: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	97,  // 132: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	102, // 133: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	97,  // 134: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 135: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	111, // 136: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	111, // 137: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	111, // 138: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	111, // 139: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	111, // 140: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	111, // 141: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	116, // 142: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	117, // 143: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	115, // 144: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 145: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	50,  // 7: lockcell.v1.Request.acquire_attempt:type_name -> lockcell.v1.AcquireAttempt
+	23,  // 8: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	49,  // 9: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	53,  // 10: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	41,  // 11: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	54,  // 12: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	40,  // 13: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	43,  // 14: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	44,  // 15: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	95,  // 16: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	99,  // 17: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	67,  // 18: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	69,  // 19: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	70,  // 20: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	71,  // 21: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	73,  // 22: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	76,  // 23: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	74,  // 24: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	100, // 25: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	29,  // 26: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	37,  // 27: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	55,  // 28: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	56,  // 29: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	59,  // 30: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	61,  // 31: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	46,  // 32: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	45,  // 33: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	96,  // 34: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	104, // 35: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	31,  // 36: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	34,  // 37: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	79,  // 38: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	82,  // 39: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	86,  // 40: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	89,  // 41: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	101, // 42: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	52,  // 43: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	63,  // 44: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	91,  // 45: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	92,  // 46: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	106, // 47: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	93,  // 48: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	107, // 49: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	109, // 50: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	113, // 51: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	108, // 52: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	110, // 53: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	22,  // 54: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	16,  // 55: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	14,  // 56: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	21,  // 57: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
+	27,  // 58: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	51,  // 59: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	42,  // 60: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	47,  // 61: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	30,  // 62: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	38,  // 63: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	57,  // 64: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	64,  // 65: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	17,  // 66: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	60,  // 67: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	62,  // 68: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	48,  // 69: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	97,  // 70: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	105, // 71: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	115, // 72: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	114, // 73: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	32,  // 74: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	35,  // 75: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	80,  // 76: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	83,  // 77: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	87,  // 78: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	90,  // 79: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	111, // 80: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	102, // 81: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 82: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	24,  // 83: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	26,  // 84: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 85: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 86: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	28,  // 87: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	28,  // 88: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	33,  // 89: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	28,  // 90: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	36,  // 91: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	33,  // 92: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	36,  // 93: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	39,  // 94: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	28,  // 95: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	47,  // 96: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 97: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	19,  // 98: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	19,  // 99: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	58,  // 100: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	58,  // 101: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 102: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	57,  // 103: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	65,  // 104: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	65,  // 105: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	35,  // 106: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 107: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 108: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 109: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	78,  // 110: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 111: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	66,  // 112: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	68,  // 113: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	66,  // 114: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	72,  // 115: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	75,  // 116: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	77,  // 117: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 118: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 119: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	81,  // 120: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	66,  // 121: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	81,  // 122: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	85,  // 123: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	84,  // 124: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 125: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	88,  // 126: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 127: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 128: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	72,  // 129: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	75,  // 130: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	94,  // 131: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	94,  // 132: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	98,  // 133: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	103, // 134: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	98,  // 135: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 136: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	112, // 137: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	112, // 138: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	112, // 139: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	112, // 140: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	112, // 141: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	112, // 142: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	117, // 143: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	118, // 144: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	116, // 145: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 146: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -10716,15 +10799,15 @@ func file_client_proto_init() {
 		(*Response_Traffic)(nil),
 		(*Response_Quotas)(nil),
 	}
-	file_client_proto_msgTypes[53].OneofWrappers = []any{}
-	file_client_proto_msgTypes[87].OneofWrappers = []any{}
+	file_client_proto_msgTypes[54].OneofWrappers = []any{}
+	file_client_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   106,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

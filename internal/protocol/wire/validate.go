@@ -15,6 +15,9 @@ func ValidateRequest(r *Request) *Error {
 	if err := cmp.Or(rejectUnknownFields("request", r.unknownFields), validateSecret(r.SessionSecret), validateFileGuard(r)); err != nil {
 		return err
 	}
+	if err := validateAcquireAttempt(r); err != nil {
+		return err
+	}
 	if r.Id != nil {
 		if class != ClassMutation || r.GetRenewSessions() != nil {
 			return newInvalidError("only a mutation other than a renewal can have a request ID")
@@ -30,6 +33,17 @@ func ValidateRequest(r *Request) *Error {
 		return validateRead(r)
 	default:
 		return validateControl(r)
+	}
+}
+
+func validateAcquireAttempt(r *Request) *Error {
+	switch {
+	case r.AcquireAttempt == nil:
+		return nil
+	case r.GetAcquire() == nil && r.GetCancelAcquire() == nil || r.GetId().GetSessionId() != 0:
+		return newInvalidError("only an unnumbered acquire or its cancellation can have acquire_attempt")
+	default:
+		return rejectUnknownFields("acquire attempt", r.AcquireAttempt.unknownFields)
 	}
 }
 

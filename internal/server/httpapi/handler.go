@@ -38,6 +38,8 @@ type Config struct {
 	Service Service
 	// GetHello returns the replica's current status and member directory. It must not block.
 	GetHello func() *wire.ServerHello
+	// GetPosition returns the replica's applied index and state format. It must not block. If nil, both are 0.
+	GetPosition func() (index uint64, format uint32)
 	// Metrics serves /metrics. If nil, that route answers 404.
 	Metrics http.Handler
 	// ReportOverload is called for each request that is refused as overloaded before it reaches Service. It may be nil.
@@ -62,6 +64,9 @@ type handler struct {
 func NewHandler(config Config) http.Handler {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetPosition == nil {
+		config.GetPosition = func() (uint64, uint32) { return 0, 0 }
 	}
 	if config.Metrics == nil {
 		config.Metrics = http.NotFoundHandler()

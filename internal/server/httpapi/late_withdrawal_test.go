@@ -8,13 +8,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func (l *contendedLock) joinQueue(header string) {
@@ -80,26 +81,17 @@ func TestCopiesWithAndWithoutWaitHaveOneResult(t *testing.T) {
 }
 
 func TestWaitContinuesAfterAnyNumberOfDisconnects(t *testing.T) {
-	const disconnectCount = 200
-	acquireCount := 0
-	handler := NewHandler(Config{Service: serviceFunc(func(_ context.Context, request *wire.Request) *wire.Response {
-		if request.GetAcquire() != nil {
-			acquireCount++
-		}
-		switch {
-		case acquireCount > disconnectCount:
-			return &wire.Response{Result: &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: 7}}}
-		case request.GetWaitLock() != nil:
-			return wire.NewErrorResponse(wire.Code_CANCELLED, "the session is neither holder nor waiter")
-		default:
-			return &wire.Response{Deduplicated: true} // A copy that disconnected has queued and withdrawn.
-		}
-	})})
-	request := httptest.NewRequest(http.MethodPost, "/v1/locks/l", strings.NewReader(formatAcquire("1", longWaitMs)))
-	request.Header.Set(headerIdempotencyKey, "key")
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	require.JSONEq(t, `{"sequencer": "7"}`, recorder.Body.String())
+	const disconnectCount = 20
+	lock := newContendedLock(t)
+	for range disconnectCount {
+		ctx, disconnect := context.WithCancel(t.Context())
+		lock.startWait(ctx, lock.apiClient, longWaitMs, keyHeader)
+		lock.waitForWaiterCount("/l", 1)
+		disconnect()
+		lock.waitForWaiterCount("/l", 0)
+	}
+	lock.release()
+	(<-lock.startWait(t.Context(), lock.apiClient, longWaitMs, keyHeader)).requireSuccess()
 }
 
 func TestDelayedWaitKeepsANumberedQueuePosition(t *testing.T) {
@@ -136,20 +128,74 @@ func TestCopyOfAWaitWhoseGrantWasReleasedAcquiresNothing(t *testing.T) {
 	require.Empty(t, lock.getLock("/l").Holders)
 }
 
-// The delayed copy has the same bytes as a new acquire, which must be granted.
-func TestDelayedCopyOfAWaitWithoutKeyAcquiresNothing(t *testing.T) {
-	lock := newContendedLock(t)
-	pauseContext, resume := context.WithCancel(t.Context())
-	paused := lock.startGateway(func(_ *wire.Request, execute func() *wire.Response) *wire.Response {
+// startDelayedAcquire sends an acquire without a key to a replica that executes nothing until resume is called. The
+// replica does not notice that the client gives up. resume waits for the response.
+func (l *contendedLock) startDelayedAcquire(route string, body string) (resume func() *apiResponse) {
+	arrivalContext, reportArrival := context.WithCancel(l.t.Context())
+	pauseContext, endPause := context.WithCancel(l.t.Context())
+	l.t.Cleanup(reportArrival)
+	paused := l.startGateway(func(_ *wire.Request, execute func() *wire.Response) *wire.Response {
+		reportArrival()
 		<-pauseContext.Done()
 		return execute()
 	})
-	delayed := lock.startWait(t.Context(), paused, longWaitMs)
+	delayed := paused.start(l.t.Context(), "POST /v1/"+route+"/l", body)
+	<-arrivalContext.Done()
+	return func() *apiResponse {
+		time.Sleep(maxResendAge)
+		endPause()
+		return <-delayed
+	}
+}
+
+func TestDelayedCopyOfAnAcquireWithoutKeyAcquiresNothing(t *testing.T) {
+	lock := newContendedLock(t)
+	resumes := []func() *apiResponse{
+		lock.startDelayedAcquire("locks", formatAcquire(lock.waiterID, longWaitMs)),
+		lock.startDelayedAcquire("locks", formatAcquire(lock.waiterID, 0)),
+		lock.startDelayedAcquire("lock-queue", fmt.Sprintf(`{"session_id": %q}`, lock.waiterID)),
+	}
 	lock.release()
 	lock.releaseLock("/l", lock.waiterID, lock.acquireLock("/l", lock.waiterID))
-	resume()
-	require.NoError(t, (<-delayed).err)
-	knownissue.ExpectFailure(t, "history-1", len(lock.getLock("/l").Holders) == 0)
+	for _, resume := range resumes {
+		resume().requireError(http.StatusServiceUnavailable, "unavailable")
+		require.Empty(t, lock.getLock("/l").Holders)
+	}
+}
+
+func TestDelayedAcquireWithoutKeyDoesNotFollowTheLeavingOfTheQueue(t *testing.T) {
+	lock := newContendedLock(t)
+	resume := lock.startDelayedAcquire("locks", formatAcquire(lock.waiterID, longWaitMs))
+	lock.send("DELETE /v1/lock-queue/l?session_id="+lock.waiterID, "").requireStatus(http.StatusNoContent)
+	lock.release()
+	resume().requireError(http.StatusServiceUnavailable, "unavailable")
+	require.Empty(t, lock.getLock("/l").Holders)
+}
+
+func TestDelayedWaitWithoutKeyDoesNotEndItsRepeat(t *testing.T) {
+	lock := newContendedLock(t)
+	resume := lock.startDelayedAcquire("locks", formatAcquire(lock.waiterID, 20))
+	repeat := lock.startWait(t.Context(), lock.apiClient, longWaitMs)
+	lock.waitForWaiterCount("/l", 1)
+	resume().requireError(http.StatusServiceUnavailable, "unavailable")
+	lock.release()
+	(<-repeat).requireSuccess()
+}
+
+// A replica that lags takes a new acquire for an overtaken one.
+func TestOvertakenAcquireOfAConnectedClientIsResent(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const supersedingIndex = 9
+		service := serviceFunc(func(_ context.Context, request *wire.Request) *wire.Response {
+			if request.GetAcquireAttempt().GetArrivalIndex() < supersedingIndex {
+				return &wire.Response{Error: &wire.Error{Code: wire.Code_FAILED_PRECONDITION, SupersedingIndex: supersedingIndex}}
+			}
+			return &wire.Response{Result: &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: 7}}}
+		})
+		handler := NewHandler(Config{Service: service, GetPosition: func() (uint64, uint32) { return 1, wire.StateFormat6 }})
+		request := httptest.NewRequest(http.MethodPost, "/v1/locks/l", strings.NewReader(formatAcquire("1", 0)))
+		require.Equal(t, http.StatusOK, recordStatusCode(handler, request))
+	})
 }
 
 func TestOverloadedWaitKeepsAnEarlierQueuePosition(t *testing.T) {

@@ -27,7 +27,8 @@ func joinLockQueue(c *call) *wire.Error {
 	if failure != nil {
 		return failure
 	}
-	response, _ := c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
+	response, _ := c.newAcquireAttempt(noDeadline).submitAcquire(c.request.Context(), acquire)
+	c.setResultHeaders(response)
 	return c.writeOptionalGrant(response)
 }
 
@@ -61,7 +62,10 @@ func leaveLockQueue(c *call) *wire.Error {
 	if number := c.parameters.getIdentifier("acquire_number"); number != 0 {
 		cancellation.AcquireId = &wire.RequestId{SessionId: cancellation.SessionId, Number: number}
 	}
-	response, _ := c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_CancelAcquire{CancelAcquire: cancellation}})
+	response, _ := c.execute(&wire.Request{
+		Id: c.id, AcquireAttempt: c.newAcquireAttempt(noDeadline).describe(),
+		Operation: &wire.Request_CancelAcquire{CancelAcquire: cancellation},
+	})
 	return c.writeOptionalGrant(response)
 }
 

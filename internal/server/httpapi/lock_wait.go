@@ -2,9 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"log/slog"
 	"net/http"
 	"slices"
 	"time"
@@ -26,40 +23,150 @@ const (
 	// maxProxiedWait is below the 60 s after which nginx gives up on a response and excludes the replica
 	// for all of its clients.
 	maxProxiedWait = 55 * time.Second
+	// maxResendAge is below the 2 s after which a client may repeat its request on another replica.
+	maxResendAge = time.Second
+	// noDeadline is the timeout of the routes of /v1/lock-queue.
+	noDeadline time.Duration = -1
 )
 
 var relayOnlyError = wire.NewError(wire.Code_UNAVAILABLE, "only another replica can report the grant while this one is far behind")
 
 var stoppingError = wire.NewError(wire.Code_UNAVAILABLE, "this replica is stopping")
 
-// lockWait is an acquire with wait_ms. It is a series of attempts, nearly always one. An attempt
-// joins the wait queue, waits, and withdraws: one mutation that either removes the waiter or reports
-// that it was granted. A grant is never released here, because another copy of the request may have
-// returned it to the client. A withdrawal can arrive late, so it removes only the waiter of its own acquire.
-//
-// Under an Idempotency-Key, copies of the request may run on several replicas at once. The IDs of
-// both mutations of each attempt are derived from the key, so all copies replay the same stored
-// results and agree on the outcome. A copy whose client disconnected only withdraws, which lets a
-// retry continue with the next attempt. A copy that timed out also cancels the next attempt before it
-// starts, which makes the timeout the result of every copy.
-//
-// Another attempt follows only if a withdrawal has removed the waiter. Otherwise the session has left the queue, or has
-// been granted the lock and released it.
-type lockWait struct {
-	service Service
-	logger  *slog.Logger
-	submit  func(context.Context, *wire.Request) *wire.Response
-	acquire *wire.Acquire
-	// key is the Idempotency-Key, or empty.
-	key string
-	// isProxied ends each copy after maxProxiedWait. The waiter stays, so the next copy has its position.
-	isProxied bool
+// acquireAttempt is one copy of an HTTP request that acquires a lock. With wait_ms it is one idempotent command, a read
+// that waits for the grant, and a withdrawal after a timeout or a disconnect. The state machine stores the deadline in
+// the waiter, so the wait also ends if this replica fails, and it stores the outcome under the Idempotency-Key, so all
+// copies agree on it. A grant is never released here, because another copy may have returned it to the client.
+type acquireAttempt struct {
+	*call
+	arrivalTime  time.Time
+	arrivalIndex uint64
+	// hasFormat6 is false during an upgrade, when other members may reject wire.AcquireAttempt.
+	hasFormat6 bool
+	timeout    time.Duration
 }
 
-func newLockWait(c *call, acquire *wire.Acquire) *lockWait {
-	return &lockWait{
-		service: c.handler.Service, logger: c.handler.Logger, submit: c.submit,
-		acquire: acquire, key: c.id.GetKey(), isProxied: isProxied(c.request),
+func (c *call) newAcquireAttempt(timeout time.Duration) *acquireAttempt {
+	index, format := c.handler.GetPosition()
+	return &acquireAttempt{
+		call: c, arrivalTime: time.Now(), arrivalIndex: index, hasFormat6: format >= wire.StateFormat6, timeout: timeout,
+	}
+}
+
+// describe returns the current value of wire.Request.AcquireAttempt, which may be nil. The remaining time of a wait is
+// rounded up, and is never 0.
+func (a *acquireAttempt) describe() *wire.AcquireAttempt {
+	if !a.hasFormat6 || a.id.GetSessionId() != 0 {
+		return nil
+	}
+	description := &wire.AcquireAttempt{ArrivalIndex: a.arrivalIndex}
+	if a.timeout != noDeadline {
+		description.RemainingWaitMs = uint32(max(a.timeout-time.Since(a.arrivalTime), 0).Milliseconds() + 1)
+	}
+	return description
+}
+
+// submitAcquire also returns the ID of the executed request, which the gateway assigns if the client has given none.
+//
+// A request without an ID is refused if another one of its session has overtaken it. That one may be the client's repeat,
+// or may merely have been unknown to this replica. A client that is connected and has not waited long has sent no repeat.
+func (a *acquireAttempt) submitAcquire(ctx context.Context, acquire *wire.Acquire) (*wire.Response, *wire.RequestId) {
+	for {
+		request := &wire.Request{
+			Id: a.id, AcquireAttempt: a.describe(), Operation: &wire.Request_Acquire{Acquire: proto.CloneOf(acquire)},
+		}
+		response := a.submit(ctx, request)
+		index := response.GetError().GetSupersedingIndex()
+		if index == 0 {
+			if ctx.Err() != nil {
+				return response, nil // The gateway may still use the request.
+			}
+			return response, request.GetId()
+		}
+		if a.request.Context().Err() != nil || time.Since(a.arrivalTime) > maxResendAge {
+			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", response.GetError().GetMessage()), nil
+		}
+		a.arrivalIndex = index
+	}
+}
+
+// execute returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter of this request remains.
+func (a *acquireAttempt) execute(acquire *wire.Acquire) *wire.Response {
+	ctx := a.request.Context()
+	if !acquire.GetWait() {
+		response, _ := a.submitAcquire(ctx, acquire)
+		return response
+	}
+	a.handler.Service.LeaveLoop(ctx)
+	if a.id == nil && !a.hasFormat6 {
+		// The state machine would execute an overtaken acquire, so an outage must delay a read instead.
+		if response := a.handler.Service.Execute(ctx, newUsageRequest(), nil); response.GetError() != nil {
+			return response
+		}
+	}
+	ctx, cancel := context.WithDeadline(ctx, a.arrivalTime.Add(a.timeout))
+	defer cancel()
+	var cancellation *wire.Response
+	for queuedRevision := uint64(0); ; {
+		// The acquire outlives ctx: a withdrawal that overtook it would find no waiter to remove.
+		response, waiterID := a.submitAcquire(context.WithoutCancel(ctx), acquire)
+		if response.GetError().GetCode() == wire.Code_OUTCOME_UNKNOWN && waiterID != nil {
+			go a.retryWithdrawal(a.newWithdrawal(acquire, waiterID, false))
+		}
+		if isGranted(response) || response.GetError() != nil {
+			return response
+		}
+		if cancellation != nil && response.GetDeduplicated() && response.GetRevision() == queuedRevision {
+			return cancellation // The waiter had no deadline, so its end has stored no result.
+		}
+		queuedRevision = response.GetRevision()
+		response = a.finishWait(ctx, acquire, waiterID)
+		switch {
+		case response.GetError().GetCode() != wire.Code_CANCELLED || a.request.Context().Err() != nil:
+			return response
+		case a.id == nil && ctx.Err() != nil:
+			return newTimeoutResponse(acquire)
+		case a.id == nil:
+			return response
+		}
+		cancellation = response // The key has the cause, or else another copy has disconnected and this one joins again.
+	}
+}
+
+// finishWait waits until ctx ends, and then withdraws the waiter of the acquire with waiterID. It returns CANCELLED if
+// the session is neither holder nor waiter.
+func (a *acquireAttempt) finishWait(
+	ctx context.Context, acquire *wire.Acquire, waiterID *wire.RequestId,
+) *wire.Response {
+	responseCtx := ctx
+	if isProxied(a.request) {
+		var cancel context.CancelFunc
+		responseCtx, cancel = context.WithDeadline(ctx, a.arrivalTime.Add(maxProxiedWait))
+		defer cancel()
+	}
+	response := a.waitForGrant(responseCtx, acquire)
+	failure := response.GetError()
+	isRefused := failure.GetCode() == wire.Code_OVERLOADED || failure == relayOnlyError || failure == stoppingError
+	switch {
+	case !isRefused && failure.GetCode() != wire.Code_UNAVAILABLE:
+		return response
+	case ctx.Err() == nil && responseCtx.Err() != nil:
+		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
+			acquire.GetSessionId(), acquire.GetPath(), maxProxiedWait)
+	case ctx.Err() == nil && isRefused:
+		// The acquire may have resumed an earlier waiter, so a withdrawal would not leave the request without effect.
+		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "session %d still awaits lock %q, but %s; repeat the request",
+			acquire.GetSessionId(), acquire.GetPath(), failure.GetMessage())
+	}
+	hasTimedOut := ctx.Err() == context.DeadlineExceeded
+	switch withdrawal := a.withdrawWaiter(a.newWithdrawal(acquire, waiterID, hasTimedOut)); {
+	case isGranted(withdrawal) || withdrawal.GetError() != nil:
+		return withdrawal
+	case hasTimedOut:
+		return newTimeoutResponse(acquire)
+	default:
+		return response
 	}
 }
 
@@ -69,108 +176,25 @@ func isProxied(request *http.Request) bool {
 	return !request.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Via", "Forwarded", "X-Forwarded-For"}, hasHeader)
 }
 
-// run returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter of this request remains. ctx
-// ends when the client disconnects.
-func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Response {
-	waitCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	responseCtx := waitCtx
-	if w.isProxied {
-		responseCtx, cancel = context.WithTimeout(waitCtx, maxProxiedWait)
-		defer cancel()
-	}
-	if w.key == "" {
-		// During an outage the request waits in a read, which ends with ctx. An acquire would be executed after the client
-		// has repeated it elsewhere, and would take over and withdraw the waiter of the repeat.
-		if response := w.service.Execute(ctx, newUsageRequest(), nil); response.GetError() != nil {
-			return response
-		}
-	}
-	for attempt := 0; ; attempt++ {
-		if attempt > 0 && waitCtx.Err() == context.DeadlineExceeded {
-			if w.key == "" {
-				return w.newTimeoutResponse()
-			}
-			if withdrawal := w.withdrawWaiter(w.newWithdrawal(attempt, nil)); isFinal(withdrawal) {
-				return withdrawal
-			}
-		}
-		if response := w.runAttempt(waitCtx, responseCtx, attempt); response != nil {
-			return response
-		}
-	}
-}
-
-// runAttempt returns nil if the attempt ended without a result, so that the next one decides.
-// If responseCtx ends before ctx, the attempt stays open for the next copy of the request.
-func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wire.Response {
-	// The acquire outlives ctx: a withdrawal that overtook it would find no waiter to remove.
-	acquire := &wire.Request{Id: w.getAcquireID(attempt), Operation: &wire.Request_Acquire{Acquire: proto.CloneOf(w.acquire)}}
-	response := w.submit(context.WithoutCancel(ctx), acquire)
-	switch code := response.GetError().GetCode(); {
-	case code == wire.Code_CANCELLED:
-		return w.newTimeoutResponse()
-	case code == wire.Code_OUTCOME_UNKNOWN:
-		go w.retryWithdrawal(w.newAbort(attempt, acquire.GetId()))
-		return response
-	case isFinal(response):
-		return response
-	}
-
-	response = w.waitForGrant(responseCtx)
-	if !isGranted(response) && responseCtx.Err() != nil && ctx.Err() == nil {
-		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
-			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
-			w.acquire.GetSessionId(), w.acquire.GetPath(), maxProxiedWait)
-	}
-	failure := response.GetError()
-	isRefused := failure.GetCode() == wire.Code_OVERLOADED || failure == relayOnlyError || failure == stoppingError
-	if isRefused && ctx.Err() == nil {
-		// The acquire may have resumed an earlier waiter, so a withdrawal would not leave the request without effect.
-		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "session %d still awaits lock %q, but %s; repeat the request",
-			w.acquire.GetSessionId(), w.acquire.GetPath(), failure.GetMessage())
-	}
-	if w.key == "" && isGranted(response) {
-		return response
-	}
-	// Under a key the withdrawal also follows a grant, to store the sequencer for later copies.
-	withdrawal := w.withdrawWaiter(w.newWithdrawal(attempt, acquire.GetId()))
-	if w.key != "" && withdrawal.GetError().GetCode() == wire.Code_CANCELLED {
-		withdrawal = w.withdrawWaiter(w.newAbort(attempt, acquire.GetId())) // Its stored result shows if it removed the waiter.
-	}
-	switch {
-	case isGranted(withdrawal) || withdrawal.GetError() != nil:
-		return withdrawal
-	case ctx.Err() == context.Canceled:
-		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the request was cancelled while it waited for lock %q", w.acquire.GetPath())
-	case w.key != "" && withdrawal.GetDeduplicated():
-		return nil // Another copy ended this attempt and may have left a waiter in the next.
-	case ctx.Err() == nil && isFinal(response) && !isGranted(response):
-		return response
-	default:
-		return nil
-	}
-}
-
 // waitForGrant returns when the session is no longer a waiter, ctx ends, or the replica has had no
 // primary for outageTimeout. After a shorter outage the session keeps its position in the queue.
 // It returns relayOnlyError if the replica has answered reads but refused the wait for outageTimeout, and
 // stoppingError at a planned stop.
-func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
+func (a *acquireAttempt) waitForGrant(ctx context.Context, acquire *wire.Acquire) *wire.Response {
 	for refusedFor := time.Duration(0); ; refusedFor += retryDelay {
 		startTime := time.Now()
-		wait := &wire.WaitLock{Path: w.acquire.GetPath(), SessionId: w.acquire.GetSessionId()}
-		response := w.submit(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}})
+		wait := &wire.WaitLock{Path: acquire.GetPath(), SessionId: acquire.GetSessionId()}
+		response := a.submit(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}})
 		if ctx.Err() != nil || response.GetError().GetCode() != wire.Code_UNAVAILABLE {
 			return response
 		}
-		if w.service.IsDrainingHTTP() {
+		if a.handler.Service.IsDrainingHTTP() {
 			return &wire.Response{Error: stoppingError}
 		}
 		if time.Since(startTime) > outageTimeout {
 			refusedFor = 0 // The replica had accepted this wait.
 		}
-		if failure := probeRead(ctx, w.service, outageTimeout); failure != nil {
+		if failure := probeRead(ctx, a.handler.Service, outageTimeout); failure != nil {
 			return response
 		}
 		if refusedFor >= outageTimeout {
@@ -180,88 +204,56 @@ func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 	}
 }
 
-// withdrawWaiter ends an attempt. If that takes longer than outageTimeout, it continues in the background
-// and the client is told to ask another replica.
-func (w *lockWait) withdrawWaiter(request *wire.Request) *wire.Response {
+// withdrawWaiter continues in the background after outageTimeout, and tells the client to ask another replica.
+func (a *acquireAttempt) withdrawWaiter(request *wire.Request) *wire.Response {
 	responses := make(chan *wire.Response, 1)
-	go func() { responses <- w.retryWithdrawal(request) }()
+	go func() { responses <- a.retryWithdrawal(request) }()
 	select {
 	case response := <-responses:
 		switch response.GetError().GetCode() {
-		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_FAILED_PRECONDITION, wire.Code_SESSION_EXPIRED, wire.Code_PERMISSION_DENIED:
+		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_FAILED_PRECONDITION, wire.Code_SESSION_EXPIRED,
+			wire.Code_PERMISSION_DENIED:
 			return response
 		}
 	case <-time.After(outageTimeout):
 	}
 	return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
 		"session %d may still hold or await lock %q; repeat the request on another replica, or close the session",
-		w.acquire.GetSessionId(), w.acquire.GetPath())
+		request.GetCancelAcquire().GetSessionId(), request.GetCancelAcquire().GetPath())
 }
 
-func (w *lockWait) retryWithdrawal(request *wire.Request) *wire.Response {
+func (a *acquireAttempt) retryWithdrawal(request *wire.Request) *wire.Response {
 	ctx, cancel := context.WithTimeout(context.Background(), withdrawalTimeout)
 	defer cancel()
 	for {
-		response := w.submit(ctx, proto.CloneOf(request))
+		response := a.submit(ctx, proto.CloneOf(request))
 		if code := response.GetError().GetCode(); !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
 			return response
 		}
 		if clock.Sleep(ctx, retryDelay) != nil {
-			w.logger.Warn("lock waiter was not removed", "path", w.acquire.GetPath(), "session_id", w.acquire.GetSessionId(),
-				"error", response.GetError().GetMessage())
+			a.handler.Logger.Warn("lock waiter was not removed", "path", request.GetCancelAcquire().GetPath(),
+				"session_id", request.GetCancelAcquire().GetSessionId(), "error", response.GetError().GetMessage())
 			return response
 		}
 	}
 }
 
-// newWithdrawal returns the request that ends an attempt whose acquire had waiterID. Under a key, a nil waiterID also
-// cancels an acquire that has not been executed.
-func (w *lockWait) newWithdrawal(attempt int, waiterID *wire.RequestId) *wire.Request {
+// newWithdrawal returns the request that removes the waiter of the acquire with waiterID, or reports its grant.
+func (a *acquireAttempt) newWithdrawal(
+	acquire *wire.Acquire, waiterID *wire.RequestId, hasTimedOut bool,
+) *wire.Request {
+	description := a.describe()
+	if description != nil && hasTimedOut {
+		description.RemainingWaitMs = 0
+	}
 	withdrawal := &wire.CancelAcquire{
-		Path:      w.acquire.GetPath(),
-		SessionId: w.acquire.GetSessionId(),
-		AcquireId: w.getAcquireID(attempt),
-		KeepGrant: true,
-		WaiterId:  waiterID,
+		Path: acquire.GetPath(), SessionId: acquire.GetSessionId(), KeepGrant: true, WaiterId: waiterID,
 	}
-	return &wire.Request{Id: w.deriveID("withdraw", attempt), Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
+	return &wire.Request{AcquireAttempt: description, Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
 }
 
-// newAbort returns the withdrawal of an acquire whose outcome is unknown. If that has not been executed, a retry must
-// still be able to, so the abort neither cancels it nor stores the attempt's result.
-func (w *lockWait) newAbort(attempt int, waiterID *wire.RequestId) *wire.Request {
-	request := w.newWithdrawal(attempt, waiterID)
-	request.Id, request.GetCancelAcquire().AcquireId = w.deriveID("abort", attempt), nil
-	return request
-}
-
-// getAcquireID uses the key itself for the first attempt, so that its reuse for a different request
-// is detected.
-func (w *lockWait) getAcquireID(attempt int) *wire.RequestId {
-	if attempt == 0 && w.key != "" {
-		return &wire.RequestId{Key: w.key}
-	}
-	return w.deriveID("acquire", attempt)
-}
-
-// deriveID returns nil without a key; the gateway then stores an ID of its own in the request. The key is
-// hashed because it may already have the maximum length.
-func (w *lockWait) deriveID(step string, attempt int) *wire.RequestId {
-	if w.key == "" {
-		return nil
-	}
-	return &wire.RequestId{Key: fmt.Sprintf("%s/%d/%.16x", step, attempt, sha256.Sum256([]byte(w.key)))}
-}
-
-func (w *lockWait) newTimeoutResponse() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_LOCK_HELD, "lock %q was not granted within wait_ms", w.acquire.GetPath())
+func newTimeoutResponse(acquire *wire.Acquire) *wire.Response {
+	return wire.NewErrorResponse(wire.Code_LOCK_HELD, "lock %q was not granted within wait_ms", acquire.GetPath())
 }
 
 func isGranted(response *wire.Response) bool { return response.GetAcquire().GetSequencer() != 0 }
-
-// isFinal reports whether response is a grant or a failure. CANCELLED says only that the session is
-// neither holder nor waiter.
-func isFinal(response *wire.Response) bool {
-	failure := response.GetError()
-	return isGranted(response) || failure != nil && failure.GetCode() != wire.Code_CANCELLED
-}

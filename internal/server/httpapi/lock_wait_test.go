@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
@@ -59,7 +60,11 @@ func (l *contendedLock) release() { l.releaseLock("/l", l.holderID, l.sequencer)
 // startGateway serves the API in this process. intercept can delay or alter each call of execute, which
 // sends the request to a real replica.
 func (l *contendedLock) startGateway(intercept func(request *wire.Request, execute func() *wire.Response) *wire.Response) *apiClient {
-	server := httptest.NewServer(NewHandler(Config{Service: serviceFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+	getPosition := func() (uint64, uint32) {
+		status := decodeResponse[apijson.ReplicaStatus](l.send("GET /v1/status", ""))
+		return uint64(status.AppliedIndex), wire.StateFormatVersion
+	}
+	service := serviceFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
 		return intercept(request, func() *wire.Response {
 			connection := localcell.NewConnection(l.cell.Replicas[0].ClientAddress, nil)
 			defer connection.Close()
@@ -69,7 +74,8 @@ func (l *contendedLock) startGateway(intercept func(request *wire.Request, execu
 			}
 			return response
 		})
-	})}))
+	})
+	server := httptest.NewServer(NewHandler(Config{Service: service, GetPosition: getPosition}))
 	l.t.Cleanup(server.Close)
 	return newAPIClient(l.t, server.URL, nil)
 }
@@ -179,10 +185,12 @@ func TestRetryOnAnotherReplicaContinuesTheWait(t *testing.T) {
 		retry := lock.startWait(t.Context(), second, longWaitMs, keyHeader)
 		<-waitCalls
 		disconnect()
-		select {
-		case <-waitCalls:
-		case response := <-retry:
-			t.Fatalf("the retry stopped waiting: %s", response.body)
+		if isRetryFirst { // The withdrawal ends the wait of the retry too, which joins the queue again.
+			select {
+			case <-waitCalls:
+			case response := <-retry:
+				t.Fatalf("the retry stopped waiting: %s", response.body)
+			}
 		}
 		require.Len(t, lock.getLock("/l").Waiters, 1)
 
@@ -249,6 +257,32 @@ func TestRetryAfterItsReplicaWasKilled(t *testing.T) {
 		require.Error(t, (<-original).err)
 		(<-lock.startWait(t.Context(), lock.apiClient, 20, headers...)).requireError(http.StatusConflict, "lock_held")
 		require.Empty(t, lock.getLock("/l").Waiters)
+	}
+}
+
+// The intercepted replica neither waits nor withdraws, like one that is killed after the acquire.
+func TestWaitOfAFailedReplicaEndsAtItsDeadline(t *testing.T) {
+	for _, headers := range keyVariants {
+		lock := newContendedLock(t)
+		acquired := make(chan *wire.Response, 1)
+		failed := lock.startGateway(func(request *wire.Request, execute func() *wire.Response) *wire.Response {
+			switch {
+			case request.GetAcquire() != nil:
+				acquired <- execute()
+				<-t.Context().Done()
+			case request.GetGetUsage() != nil:
+				return execute()
+			}
+			return wire.NewErrorResponse(wire.Code_SESSION_EXPIRED, "the test has ended")
+		})
+		lock.startWait(t.Context(), failed, 100, headers...)
+		require.Nil(t, (<-acquired).GetError())
+		lock.waitForWaiterCount("/l", 0)
+		lock.release()
+		if headers != nil {
+			(<-lock.startWait(t.Context(), lock.apiClient, longWaitMs, headers...)).requireError(http.StatusConflict, "lock_held")
+		}
+		require.Empty(t, lock.getLock("/l").Holders)
 	}
 }
 

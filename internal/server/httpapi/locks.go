@@ -53,30 +53,22 @@ func acquireLock(c *call) *wire.Error {
 		return newInvalidError("field wait_ms is %d, the limit is %d", body.WaitMs, maxLockWait.Milliseconds())
 	}
 	if body.WaitMs > 0 && c.id.GetSessionId() != 0 {
-		return newInvalidError("field wait_ms makes several mutations, but header %s numbers one; use /v1/lock-queue", headerRequestID)
+		return newInvalidError("field wait_ms cannot be combined with header %s; use /v1/lock-queue", headerRequestID)
 	}
 	acquire, failure := body.buildMessage(c.getPath(), body.WaitMs > 0)
 	if failure != nil {
 		return failure
 	}
-	timeout := time.Duration(body.WaitMs) * time.Millisecond
-	response := c.executeAcquire(acquire, timeout)
+	attempt := c.newAcquireAttempt(time.Duration(body.WaitMs) * time.Millisecond)
+	response := attempt.execute(acquire)
 	if c.id.GetKey() != "" && response.GetError().GetCode() == wire.Code_REQUEST_ID_REUSED {
 		// Copies may differ in wait_ms, so the stored result can be that of an acquire with the other value of Wait.
 		acquire = proto.CloneOf(acquire)
 		acquire.Wait = !acquire.GetWait()
-		response = c.executeAcquire(acquire, timeout)
+		response = attempt.execute(acquire)
 	}
 	c.setResultHeaders(response)
 	return c.writeOptionalGrant(response)
-}
-
-func (c *call) executeAcquire(acquire *wire.Acquire, timeout time.Duration) *wire.Response {
-	if !acquire.GetWait() {
-		return c.submit(c.request.Context(), &wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
-	}
-	c.handler.Service.LeaveLoop(c.request.Context())
-	return newLockWait(c, acquire).run(c.request.Context(), timeout)
 }
 
 func releaseLock(c *call) *wire.Error {

@@ -38,7 +38,10 @@ func (l *Loader) LoadLocks() error {
 			return l.loadLockDelay(found, value)
 		}
 		record, err := decodeClaim(value)
-		_, c := l.claims.Allocate()
+		loaded, c := l.claims.Allocate()
+		if record.wait != nil {
+			l.addWait(record.wait, loaded)
+		}
 		*c = Claim{
 			ClaimFields: record.ClaimFields, serial: record.serial, position: position,
 			value: slab.StoreInArena(&l.text, record.value), Lock: found, hash: hash,

@@ -123,5 +123,6 @@ func getLockPath(request *wire.Request) string {
 
 // IsEmpty reports whether no lock, claim or index slot remains in memory.
 func (t *Table) IsEmpty() bool {
-	return t.records.GetCount()+t.claims.GetCount()+len(t.byPathHash)+len(t.claimByOwner)+len(t.sharedHolders) == 0
+	return t.records.GetCount()+t.claims.GetCount()+len(t.byPathHash)+len(t.claimByOwner)+len(t.sharedHolders)+
+		len(t.waits) == 0
 }

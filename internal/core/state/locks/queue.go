@@ -44,6 +44,7 @@ func (t *Table) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
 	c := t.claims.Get(l.firstWaiter)
 	c.sinceUnixUs = t.tx.TimeUnixUs
 	t.promoteFirstWaiter(l, t.sessions.Get(c.Session), t.tx.Header.Sequencer)
+	t.endWait(c, nil)
 	t.writeClaim(c)
 	t.emitTransition(wire.Event_LOCK_ACQUIRED, c, cause)
 }
@@ -63,6 +64,8 @@ func (t *Table) advanceQueue(r slab.Reference) {
 		case !t.sessions.IsAlive(owner):
 			t.deleteClaim(l.firstWaiter, owner.GetEndCause())
 		case !t.isPermittedWaiter(waiter):
+			t.deleteClaim(l.firstWaiter, wire.Event_ACQUIRE_CANCELLED)
+		case t.hasWaitExpired(waiter):
 			t.deleteClaim(l.firstWaiter, wire.Event_ACQUIRE_CANCELLED)
 		default:
 			t.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
@@ -102,6 +105,9 @@ func (t *Table) RemoveClaim(r slab.Reference, cause wire.Event_Cause) {
 
 func (t *Table) deleteClaim(r slab.Reference, cause wire.Event_Cause) {
 	c := t.claims.Get(r)
+	if c.hasWait {
+		t.endWait(c, t.explainRemoval(c, cause))
+	}
 	if c.Sequencer == 0 {
 		t.emitTransition(wire.Event_WAITER_REMOVED, c, cause)
 	} else {

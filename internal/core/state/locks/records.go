@@ -39,21 +39,29 @@ func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err erro
 	return serial, until, record.GetError("lock-delay")
 }
 
-// These store ClaimFields.isNumbered and needsRule in the number that has the mode.
-const numberedClaimFlag, needsRuleFlag = 1 << 6, 1 << 5
+// These store ClaimFields.isNumbered, needsRule and hasWait in the number that has the mode.
+const numberedClaimFlag, needsRuleFlag, waitFlag = 1 << 6, 1 << 5, 1 << 4
 
 // claimRecord is a decoded claim. value points into the stored value.
 type claimRecord struct {
 	ClaimFields
 	sessionID, serial uint64
 	value             []byte
+	// wait is nil without hasWait.
+	wait *timedWait
 }
 
 func (t *Table) writeClaim(c *Claim) {
 	t.setChangedLockKey(c.Lock, c.position)
 	t.value = codec.AppendNumbers(t.value[:0], c.Sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
-		uint64(c.mode)|codec.EncodeBool(c.isNumbered)*numberedClaimFlag|codec.EncodeBool(c.needsRule)*needsRuleFlag,
+		uint64(c.mode)|codec.EncodeBool(c.isNumbered)*numberedClaimFlag|codec.EncodeBool(c.needsRule)*needsRuleFlag|
+			codec.EncodeBool(c.hasWait)*waitFlag,
 		t.sessions.Get(c.Session).ID, c.serial)
+	if c.hasWait {
+		w := t.waits[c.serial]
+		t.value = codec.AppendNumbers(t.value, uint64(w.deadline))
+		t.value = codec.AppendBytes(codec.AppendBytes(t.value, w.principal), w.key)
+	}
 	t.value = append(t.value, t.text.Get(c.value)...)
 	c.hash = t.tx.Writes.Replace(t.key, t.value, c.hash)
 }
@@ -66,7 +74,12 @@ func decodeClaim(value []byte) (claimRecord, error) {
 		record.ReadNumber()
 	c.mode, c.isNumbered = c.mode&^numberedClaimFlag, c.mode&numberedClaimFlag != 0
 	c.mode, c.needsRule = c.mode&^needsRuleFlag, c.mode&needsRuleFlag != 0
+	c.mode, c.hasWait = c.mode&^waitFlag, c.mode&waitFlag != 0
 	c.serial = record.ReadNumber()
+	if c.hasWait {
+		c.wait = &timedWait{serial: c.serial, deadline: time.Duration(record.ReadNumber())}
+		c.wait.principal, c.wait.key = string(record.ReadBytes()), string(record.ReadBytes())
+	}
 	c.value = record.GetRest()
 	return c, record.GetError("lock claim")
 }

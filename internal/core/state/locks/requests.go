@@ -178,7 +178,9 @@ func (t *Table) Release(request *wire.Release, caller *logwire.Caller) *wire.Err
 
 // CancelAcquire removes the claim that request names. If isEarly is true, the acquire has not arrived, and the caller
 // must store its cancellation.
-func (t *Table) CancelAcquire(request *wire.CancelAcquire, caller *logwire.Caller) (isEarly bool, err *wire.Error) {
+func (t *Table) CancelAcquire(
+	request *wire.CancelAcquire, attempt *wire.AcquireAttempt, caller *logwire.Caller,
+) (isEarly bool, err *wire.Error) {
 	sessionReference, _, err := t.sessions.Authenticate(request.SessionId, caller, t.tx.Secret)
 	if err != nil {
 		return false, err
@@ -186,7 +188,7 @@ func (t *Table) CancelAcquire(request *wire.CancelAcquire, caller *logwire.Calle
 	found, c := t.FindClaim(t.Find(request.Path), sessionReference)
 	switch {
 	case request.WaiterId != nil && t.tx.HasFormat5():
-		return false, t.withdrawWaiter(request, caller, found, c)
+		return false, t.withdrawWaiter(request, attempt, caller, found, c)
 	case isEarlyCancellation(request, c):
 		return true, nil
 	case c == nil:
@@ -216,7 +218,7 @@ func (t *Table) IsCancellationEarly(request *wire.CancelAcquire) bool {
 
 // withdrawWaiter handles a cancellation with waiter_id. c is the session's claim, or nil.
 func (t *Table) withdrawWaiter(
-	request *wire.CancelAcquire, caller *logwire.Caller, found slab.Reference, c *Claim,
+	request *wire.CancelAcquire, attempt *wire.AcquireAttempt, caller *logwire.Caller, found slab.Reference, c *Claim,
 ) *wire.Error {
 	switch {
 	case c == nil:
@@ -230,6 +232,7 @@ func (t *Table) withdrawWaiter(
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d still awaits lock %q through another request",
 			request.SessionId, request.Path)
 	default:
+		t.endWait(c, explainWithdrawal(attempt))
 		t.RemoveClaim(found, wire.Event_ACQUIRE_CANCELLED)
 	}
 	return nil

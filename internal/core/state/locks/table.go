@@ -47,6 +47,8 @@ type ClaimFields struct {
 	isNumbered bool
 	// needsRule says that a client that is no operator queued the claim, in format 5.
 	needsRule bool
+	// hasWait says that the claim is a waiter with an element in Table.waits.
+	hasWait bool
 }
 
 // Claim is a holder or a waiter. A session has at most one claim on a lock.
@@ -70,6 +72,7 @@ type Table struct {
 	sessions *sessions.Table
 	history  *lockhistory.Table
 	observer Observer
+	results  ResultStore
 
 	records    slab.Slab[lock]
 	claims     slab.Slab[Claim]
@@ -80,6 +83,9 @@ type Table struct {
 	// sharedHolders is keyed by sequencer. An exclusive holder is the first claim of its lock.
 	sharedHolders map[uint64]slab.Reference
 	delayTimers   slab.TimerHeap
+	// waits is keyed by the serial of the claim.
+	waits         map[uint64]*timedWait
+	waitDeadlines waitHeap
 	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
 	changeIndexes [4096]uint64
 
@@ -89,14 +95,14 @@ type Table struct {
 	prefetcher slab.Prefetcher
 }
 
-// NewTable returns an empty table. SetObserver must precede the first entry.
+// NewTable returns an empty table. SetObserver and SetResultStore must precede the first entry.
 func NewTable(
 	tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table,
 	history *lockhistory.Table,
 ) *Table {
 	return &Table{
 		tx: tx, acl: acl, quotas: quotas, sessions: sessions, history: history,
-		sharedHolders: map[uint64]slab.Reference{},
+		sharedHolders: map[uint64]slab.Reference{}, waits: map[uint64]*timedWait{},
 	}
 }
 

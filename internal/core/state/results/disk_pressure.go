@@ -22,7 +22,7 @@ func shortenError(err *wire.Error) *wire.Error {
 		return err
 	}
 	shortened := wire.NewError(err.Code, "%s...", strings.ToValidUTF8(err.Message[:exhaustedDiskErrorTextBytes], ""))
-	shortened.Sequencer = err.Sequencer
+	shortened.Sequencer, shortened.SupersedingIndex = err.Sequencer, err.SupersedingIndex
 	return shortened
 }
 

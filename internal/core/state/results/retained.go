@@ -49,7 +49,7 @@ func (t *Table) applyRetainedRequest(request *wire.Request, caller *logwire.Call
 		return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the ID that the gateway assigned to the request has expired")
 	}
 	if value, found := t.findRetainedResult(id, caller); found {
-		return t.replayRetainedResult(request, value, fingerprint)
+		return t.repeatRetainedRequest(request, caller, value, fingerprint)
 	}
 	if t.tx.HasFormat5() && request.GetFileGuard().GetOnlyReplays() {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "the request ID has no stored result")
@@ -60,6 +60,8 @@ func (t *Table) applyRetainedRequest(request *wire.Request, caller *logwire.Call
 		account = t.selectResultAccount(request, caller)
 		shareErr = t.checkResultShare(account)
 		err = t.checkResultQuota(request, caller, shareErr)
+	} else {
+		err = t.checkAttemptOrder(request, caller)
 	}
 	if t.tx.IsRefusingGrowth() {
 		return t.applyWithinAllowance(request, caller, fingerprint, err)
@@ -89,6 +91,7 @@ func (t *Table) applyRetainedRequest(request *wire.Request, caller *logwire.Call
 		}
 	}
 	t.retainResult(id, caller, t.getReplyAsResult(fingerprint), account, isCharged)
+	t.recordAttempt(request, caller)
 	return nil
 }
 

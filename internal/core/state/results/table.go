@@ -20,6 +20,8 @@ type Executor struct {
 	IsRemoval func(*wire.Request) bool
 	// ReadChargedBytes returns what the file at a path counts against the storage quota.
 	ReadChargedBytes func(path string) uint64
+	// ResumeWait takes a copy of a keyed acquire that was answered with its stored result.
+	ResumeWait func(*wire.Request, *logwire.Caller)
 }
 
 // Table executes each request ID at most once, and answers a repeat with the stored result.

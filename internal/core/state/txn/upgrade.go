@@ -37,6 +37,9 @@ func (t *Txn) HasFormat4() bool { return t.Header.Format >= wire.StateFormat4 }
 // HasFormat5 is like HasFormat4, for the rules that release 3a6293b lacks.
 func (t *Txn) HasFormat5() bool { return t.Header.Format >= wire.StateFormat5 }
 
+// HasFormat6 is like HasFormat4, for the rules that release 65b3af6 lacks.
+func (t *Txn) HasFormat6() bool { return t.Header.Format >= wire.StateFormat6 }
+
 // UpgradeFormat converts the state to format version, unless it already has that format or a later one.
 //
 // Replicas stop at different applied indexes, so Open cannot do this: an entry that one replica applied
