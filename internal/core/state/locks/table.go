@@ -86,13 +86,15 @@ type Table struct {
 	// waits is keyed by the serial of the claim.
 	waits         map[uint64]*timedWait
 	waitDeadlines waitHeap
-	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
-	changeIndexes [4096]uint64
 
-	// The remaining fields are scratch space.
+	// These fields are scratch space.
 	key, value []byte
 	references []slab.Reference
 	prefetcher slab.Prefetcher
+
+	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
+	// It is the last field, so that the garbage collector does not scan it.
+	changeIndexes [4096]uint64
 }
 
 // NewTable returns an empty table. SetObserver and SetResultStore must precede the first entry.
