@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"sort"
-	"strconv"
 	"sync"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -22,37 +19,16 @@ type ShardTable struct {
 	path     string
 	lifetime context.Context
 	end      context.CancelCauseFunc
-	// pages describes the last listing. Only the goroutine that follows the watch uses it.
-	pages []shardPage
 
-	mutex      sync.RWMutex
-	owners     ownerList
-	shardCount int
-	revision   Revision
-	// changed is closed and replaced whenever revision changes.
+	mutex sync.RWMutex
+	// Only the goroutine that follows the watch changes listing.
+	listing shardListing
+	// changed is closed and replaced whenever the revision of listing changes.
 	changed chan struct{}
 }
 
-// ownerList is indexed by shard. The element of a shard without an owner is nil or absent.
-type ownerList []*ShardOwner
-
-func (l *ownerList) getOwner(index int) *ShardOwner {
-	if index < 0 || index >= len(*l) {
-		return nil
-	}
-	return (*l)[index]
-}
-
-func (l *ownerList) setOwner(owner *ShardOwner) {
-	*l = append(*l, make(ownerList, max(owner.Index+1-len(*l), 0))...)
-	(*l)[owner.Index] = owner
-}
-
-// shardPage says that the shards from the previous page's endIndex to this one were read at revision.
-type shardPage struct {
-	endIndex int
-	revision Revision
-}
+// maxEventsPerShardPage bounds the events that wait for the answer to the read of one page.
+const maxEventsPerShardPage = 1 << 16
 
 var errShardTableClosed = fmt.Errorf("shard table or %w", ErrClosed)
 
@@ -64,7 +40,7 @@ func (c *Client) OpenShardTable(ctx context.Context, path string) (*ShardTable, 
 	if err != nil {
 		return nil, err
 	}
-	if t.shardCount == 0 {
+	if t.listing.shardCount == 0 {
 		watcher.Close()
 		return nil, newRejection(wire.NewError(wire.Code_NOT_FOUND, "shard group %q does not exist", path))
 	}
@@ -77,7 +53,7 @@ func (c *Client) OpenShardTable(ctx context.Context, path string) (*ShardTable, 
 func (t *ShardTable) GetOwner(index int) (ShardOwner, bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if owner := t.owners.getOwner(index); owner != nil && index < t.shardCount {
+	if owner := t.listing.getOwner(index); owner != nil && index < t.listing.shardCount {
 		return *owner, true
 	}
 	return ShardOwner{}, false
@@ -87,7 +63,7 @@ func (t *ShardTable) GetOwner(index int) (ShardOwner, bool) {
 func (t *ShardTable) ShardCount() int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.shardCount
+	return t.listing.shardCount
 }
 
 // Revision returns the revision of the table's last change. The table reflects every change up to it.
@@ -99,7 +75,7 @@ func (t *ShardTable) Revision() Revision {
 func (t *ShardTable) subscribe() (Revision, <-chan struct{}) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.revision, t.changed
+	return t.listing.revision, t.changed
 }
 
 // WaitForChange returns the table's revision as soon as it differs from known. It fails when ctx or the table ends.
@@ -131,7 +107,7 @@ func (t *ShardTable) startWatch(ctx context.Context) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.load(ctx, watcher.Cursor()); err != nil {
+	if err := t.load(ctx, watcher); err != nil {
 		watcher.Close()
 		return nil, err
 	}
@@ -155,7 +131,7 @@ func (t *ShardTable) followWatch(ctx context.Context, watcher *Watcher) error {
 	for {
 		events, err := watcher.Next(ctx)
 		if isResized := t.applyEvents(events); isResized {
-			err = t.load(ctx, watcher.Cursor())
+			err = t.load(ctx, watcher)
 		}
 		if err != nil {
 			return err
@@ -163,66 +139,67 @@ func (t *ShardTable) followWatch(ctx context.Context, watcher *Watcher) error {
 	}
 }
 
-// load replaces the table by a listing. An absent group is empty as of cursor, after which the watch continues.
-func (t *ShardTable) load(ctx context.Context, cursor Revision) error {
-	owners, shardCount := ownerList{}, 0
-	t.pages = nil
-	for pageToken := ""; pageToken != "" || t.pages == nil; {
-		page, pageShardCount, err := t.client.readShardPage(ctx, &wire.ListShards{Path: t.path, PageToken: pageToken})
-		if errors.Is(err, ErrNotFound) {
-			owners, t.pages, page.Revision = nil, nil, cursor
-		} else if err != nil {
+// load replaces the table by a listing.
+func (t *ShardTable) load(ctx context.Context, watcher *Watcher) error {
+	listing := shardListing{path: t.path}
+	for !listing.isComplete() {
+		events, err := t.loadPage(ctx, watcher, &listing)
+		if err != nil {
 			return err
 		}
-		if t.pages == nil {
-			shardCount = pageShardCount
+		if isResized := listing.applyEvents(events); isResized {
+			listing = shardListing{path: t.path}
 		}
-		for position := range page.Entries {
-			owners.setOwner(&page.Entries[position])
-		}
-		pageToken = page.NextPageToken
-		endIndex, _ := strconv.Atoi(pageToken)
-		t.pages = append(t.pages, shardPage{endIndex, page.Revision})
 	}
-	t.pages[len(t.pages)-1].endIndex = math.MaxInt
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.owners, t.shardCount = owners, shardCount
-	t.setRevisionLocked(t.pages[0].revision)
+	previousRevision := t.listing.revision
+	t.listing = listing
+	t.signalChangeLocked(previousRevision)
 	return nil
+}
+
+// loadPage adds the next page to listing, and returns the events that have arrived meanwhile. If they waited for the
+// last page, the mass move of a large group would exceed the retained history, and the load would start again.
+func (t *ShardTable) loadPage(ctx context.Context, watcher *Watcher, listing *shardListing) ([]Event, error) {
+	var page Page[ShardOwner]
+	var shardCount int
+	var events []Event
+	cursor, result := watcher.Cursor(), make(chan error, 1)
+	reading, finishRead := context.WithCancel(ctx)
+	go func() {
+		defer finishRead()
+		var err error
+		page, shardCount, err = t.client.readShardPage(ctx, &wire.ListShards{Path: t.path, PageToken: listing.pageToken})
+		result <- err
+	}()
+	// A failure of the watch recurs in the next call of Next, after the load.
+	for err := error(nil); err == nil && len(events) < maxEventsPerShardPage; {
+		var batch []Event
+		batch, err = watcher.Next(reading)
+		events = append(events, batch...)
+	}
+	err := <-result
+	if errors.Is(err, ErrNotFound) { // An absent group is empty as of cursor, after which the events continue.
+		*listing, page.Revision = shardListing{path: t.path}, cursor
+	} else if err != nil {
+		return nil, err
+	}
+	listing.addPage(page, shardCount)
+	return events, nil
 }
 
 // applyEvents stops at an event that changes the shard count.
 func (t *ShardTable) applyEvents(events []Event) (isResized bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	revision := t.revision
-	defer func() { t.setRevisionLocked(revision) }()
-	for _, event := range events {
-		page := t.pages[sort.Search(len(t.pages), func(index int) bool { return event.ShardIndex < t.pages[index].endIndex })]
-		switch {
-		case event.Revision <= page.revision:
-		case event.Type == GroupChanged && event.Path == t.path+wire.ShardsDirectory && event.ShardCount != t.shardCount:
-			return true
-		case event.Path != wire.GetShardPath(t.path, uint32(event.ShardIndex)): // Other locks and groups can lie below a shard.
-		case event.Type == LockAcquired:
-			revision = event.Revision
-			t.owners.setOwner(&ShardOwner{
-				Index: event.ShardIndex, SessionID: event.SessionID, WorkerName: event.WorkerName, Sequencer: event.Sequencer,
-				Value: append([]byte(nil), event.Value...),
-			})
-		case event.Type == LockReleased:
-			if owner := t.owners.getOwner(event.ShardIndex); owner != nil && owner.Sequencer == event.Sequencer {
-				revision, t.owners[event.ShardIndex] = event.Revision, nil
-			}
-		}
-	}
-	return false
+	defer t.signalChangeLocked(t.listing.revision)
+	return t.listing.applyEvents(events)
 }
 
-func (t *ShardTable) setRevisionLocked(revision Revision) {
-	if revision != t.revision {
+func (t *ShardTable) signalChangeLocked(previousRevision Revision) {
+	if t.listing.revision != previousRevision {
 		close(t.changed)
-		t.revision, t.changed = revision, make(chan struct{})
+		t.changed = make(chan struct{})
 	}
 }
