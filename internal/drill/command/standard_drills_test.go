@@ -32,6 +32,7 @@ func TestSmallStandardDrillsKeepThePromises(t *testing.T) {
 		{"gateway-join", fleet + "files=100 warmup=0", false, requireFailovers},
 		{"fleet-start", fleet + "outage=500 observation=0", false, requireMajorityLoss},
 		{"shard-migration", "workers=6 gateways=0 shards=12 preload=50", false, requireShardMoves},
+		{"shard-recovery", "workers=6 gateways=0 shards=12 routers=2 router_delay=0", false, requireShardTakeovers},
 		{"overload", "resource=disk workers=8 bytes=2000000 size=16384 duration=200", false, requireFaults},
 		{"large-writes", "workers=4 rate=10 duration=200", false, requireBothThroughputs},
 		{"slow-member", reference + "target=primary duration=300 adaptation=0", false, requireFaults},

@@ -18,6 +18,7 @@ const (
 	maxCopyCount          = 1000
 	maxFileCount          = 1_000_000_000
 	maxFaultedWorkerCount = 1_000_000
+	maxRouterCount        = 1000
 	maxKibibytesPerSecond = 100_000_000
 	defaultWaitTimeoutMS  = "60000"
 	repairUsage           = "[all|last|NAME[,NAME...]]"
@@ -124,6 +125,9 @@ var syntaxByKeyword = map[string]stepSyntax{
 	}},
 	"breakshards": {"N", func(a *arguments) any {
 		return ChangeGroups{workload.GroupChange{FailingShardCount: a.takePositional("N").parseInteger(1, workload.MaxShardCount)}}
+	}},
+	"routeshards": {"N", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{RouterCount: a.takePositional("N").parseInteger(1, maxRouterCount)}}
 	}},
 	"skewshardcosts":  {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{SkewsCosts: true}} }},
 	"cordonshardzone": {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{CordonsZone: true}} }},

@@ -82,6 +82,8 @@ type GroupClient interface {
 	ResizeGroup(ctx context.Context, group Group) error
 	SetShardCosts(ctx context.Context, group Group, costs map[int]int) error
 	CordonZone(ctx context.Context, group Group, zone int) error
+	// FollowShardTable returns once it has loaded the group's table, which it follows until the Client ends.
+	FollowShardTable(ctx context.Context, group Group) (getOwnerName func(shardIndex int) string, err error)
 }
 
 // Group is a shard group.

@@ -32,6 +32,8 @@ func (t *shardsTask) changeGroup(ctx context.Context, change *GroupChange) error
 		return t.skewCosts(ctx)
 	case change.CordonsZone:
 		return t.cordonZone(ctx)
+	case change.RouterCount > 0:
+		t.startRouters(change.RouterCount)
 	case change.AwaitsConvergence:
 		return t.waitForConvergence(ctx, cmp.Or(change.ConvergenceTimeout, convergenceTimeout))
 	}

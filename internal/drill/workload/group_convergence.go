@@ -41,10 +41,15 @@ func (t *shardsTask) countUnservedShards() (count int) {
 
 // waitForConvergence waits until every live worker has its share and every shard that can be served is.
 func (t *shardsTask) waitForConvergence(ctx context.Context, timeout time.Duration) error {
+	return waitForCheck(ctx, timeout, t.checkConvergence)
+}
+
+// waitForCheck repeats check, which concerns a group, until it succeeds.
+func waitForCheck(ctx context.Context, timeout time.Duration, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		err := t.checkConvergence(ctx)
+		err := check(ctx)
 		if err == nil {
 			return nil
 		}

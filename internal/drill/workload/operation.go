@@ -131,6 +131,8 @@ type GroupChange struct {
 	SkewsCosts        bool `json:"skews_costs,omitempty"`
 	// CordonsZone cordons the first of the workers' zones.
 	CordonsZone bool `json:"cordons_zone,omitempty"`
+	// RouterCount is the number of routers, of all slices together, that start to load and follow the shard table.
+	RouterCount int `json:"router_count,omitempty"`
 	// AwaitsConvergence waits until every shard is served and every worker has its share.
 	AwaitsConvergence bool `json:"awaits_convergence,omitempty"`
 	// ConvergenceTimeout, unless 0, replaces the default limit of that wait.

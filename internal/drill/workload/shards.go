@@ -30,6 +30,8 @@ type shardsTask struct {
 	hasSkewedCosts, hasCordonedZone atomic.Bool
 	// replacementEnd is when the last worker of a GroupChange.ReplacementDuration is due.
 	replacementEnd atomic.Int64
+	// routers holds each *router of the slice as a key.
+	routers sync.Map
 }
 
 func newShardsTask(r *taskRun) *shardsTask {
@@ -131,7 +133,9 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 	if err := clock.Sleep(ctx, time.Duration(t.replacementEnd.Load())-clock.Now()); err != nil {
 		return err
 	}
-	return t.waitForConvergence(ctx, t.getAssignmentTimeout())
+	return waitForCheck(ctx, t.getAssignmentTimeout(), func(ctx context.Context) error {
+		return errors.Join(t.checkConvergence(ctx), t.checkRouters())
+	})
 }
 
 func (t *shardsTask) recordShardCount(sent time.Duration, shardCount int) {

@@ -82,3 +82,11 @@ func (c *nativeClient) SetShardCosts(ctx context.Context, group workload.Group, 
 func (c *nativeClient) CordonZone(ctx context.Context, group workload.Group, zone int) error {
 	return c.client.CordonLabel(ctx, group.Path, zoneLabelKey, strconv.Itoa(zone))
 }
+
+func (c *nativeClient) FollowShardTable(ctx context.Context, group workload.Group) (func(int) string, error) {
+	table, err := c.client.OpenShardTable(ctx, group.Path)
+	return func(shardIndex int) string {
+		owner, _ := table.GetOwner(shardIndex)
+		return owner.WorkerName
+	}, err
+}
