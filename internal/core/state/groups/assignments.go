@@ -1,6 +1,8 @@
 package groups
 
 import (
+	"slices"
+
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -17,8 +19,11 @@ func (t *Table) assignShards(request *wire.AssignShards) *wire.Error {
 	}
 	t.reserveBlocks(g, g.ShardCount)
 	hasEffect := false
-	for _, assignment := range request.Assignments {
-		hasEffect = t.assignShard(g, assignment) || hasEffect
+	for assignments := range slices.Chunk(request.Assignments, assignmentsPerPrefetch) {
+		t.prefetchAssignments(g, assignments)
+		for _, assignment := range assignments {
+			hasEffect = t.assignShard(g, assignment) || hasEffect
+		}
 	}
 	if !hasEffect {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "none of the %d assignments applies to shard group %q",

@@ -20,11 +20,11 @@ func (t *Table) findClaimedShard(c *locks.Claim) (g *group, index uint32) {
 
 // MayGrant requires that a shard's successor still has the lock permission on the path of its group.
 func (t *Table) MayGrant(waiter *locks.Claim) bool {
-	g, _ := t.findClaimedShard(waiter)
+	g, index := t.findClaimedShard(waiter)
 	if g == nil || !t.tx.HasFormat5() {
 		return true
 	}
-	w := t.findClaimant(g, waiter)
+	w := t.findClaimant(g, index, waiter)
 	return w == nil || w.isPrivileged || t.locks.MayLock(waiter, g.path)
 }
 
@@ -35,7 +35,7 @@ func (t *Table) RecordTransition(change locks.Transition) {
 	if g == nil {
 		return
 	}
-	w := t.findClaimant(g, c)
+	w := t.findClaimant(g, index, c)
 	switch eventType { //nolint:exhaustive // A claim has only these events.
 	case wire.Event_LOCK_ACQUIRED:
 		t.tx.AppendGroupFields(index, g.ShardCount, t.getClaimantName(w, c), t.locks.GetValue(c))
@@ -86,9 +86,16 @@ func (t *Table) announceGrant(w *worker, index uint32, sequencer uint64, cause w
 	t.writeGroup(w.group)
 }
 
-// findClaimant returns nil unless the session of c is a worker of g.
-func (t *Table) findClaimant(g *group, c *locks.Claim) *worker {
-	return g.findWorker(t.sessions.Get(c.Session).ID)
+// findClaimant takes a claim on the shard with index. It returns nil unless the session of c is a worker of g.
+func (t *Table) findClaimant(g *group, index uint32, c *locks.Claim) *worker {
+	switch claims := g.getClaims(index); {
+	case claims.owner != nil && claims.owner.session == c.Session:
+		return claims.owner
+	case claims.successor != nil && claims.successor.session == c.Session:
+		return claims.successor
+	default:
+		return g.findWorker(t.sessions.Get(c.Session).ID)
+	}
 }
 
 // getClaimantName takes the result of findClaimant for c.
@@ -151,7 +158,7 @@ func (t *Table) refreshShard(g *group, index uint32, r slab.Reference, removed *
 	for c := range t.locks.IterateLockClaims(r) {
 		if c != removed {
 			block.held |= bit * codec.EncodeBool(c.Sequencer != 0)
-			block.external |= bit * codec.EncodeBool(t.findClaimant(g, c) == nil)
+			block.external |= bit * codec.EncodeBool(t.findClaimant(g, index, c) == nil)
 		}
 		if block.external&bit != 0 {
 			break

@@ -21,7 +21,7 @@ func (t *Table) Load() error {
 	}
 	for c := range t.locks.IterateLoadedClaims() {
 		if g, index := t.findShard(t.locks.GetPath(c.Lock)); g != nil {
-			if w := t.findClaimant(g, c); w != nil {
+			if w := t.findClaimant(g, index, c); w != nil {
 				t.reserveBlocks(g, index+1)
 				w.addClaim(index, c)
 				if c.Sequencer == 0 && g.getClaims(index).preparation.Revision != 0 {

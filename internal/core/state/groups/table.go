@@ -64,8 +64,9 @@ type Table struct {
 	grantReason wire.Event_Cause
 	// version counts the changes since Open. It is not replicated.
 	version uint64
-	// key and value are scratch space.
+	// The remaining fields are scratch space.
 	key, value []byte
+	prefetch   prefetchState
 }
 
 // NewTable returns an empty table. It must become the observer of Table.

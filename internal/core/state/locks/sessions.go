@@ -30,7 +30,10 @@ func (t *Table) SortSessionClaims(owner *sessions.Session) {
 
 // RemoveSessionClaims follows SortSessionClaims. It removes claims of owner until the current step is over.
 func (t *Table) RemoveSessionClaims(owner *sessions.Session) {
-	for owner.Claims.First != slab.None && !t.tx.Work.IsStepOver() {
+	for count := 0; owner.Claims.First != slab.None && !t.tx.Work.IsStepOver(); count++ {
+		if count%claimsPerPrefetch == 0 {
+			t.prefetchSessionClaims(owner)
+		}
 		pathBytes := len(t.GetPath(t.claims.Get(owner.Claims.First).Lock))
 		t.RemoveClaim(owner.Claims.First, owner.GetEndCause())
 		t.tx.Work.AddChange(pathBytes)

@@ -91,6 +91,8 @@ type Table struct {
 	key, value []byte
 	references []slab.Reference
 	prefetcher slab.Prefetcher
+	// prefetchedClaims is valid only during a prefetch.
+	prefetchedClaims []*Claim
 
 	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
 	// It is the last field, so that the garbage collector does not scan it.

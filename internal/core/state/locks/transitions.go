@@ -25,6 +25,8 @@ type Observer interface {
 	FindCause(requested Transition) wire.Event_Cause
 	// RecordTransition follows the transition's event, which is the last one of the entry so far.
 	RecordTransition(change Transition)
+	// PrefetchClaims loads into the CPU's cache what RecordTransition needs for claims.
+	PrefetchClaims(claims []*Claim)
 }
 
 // SetObserver makes receiver the only observer of the table.

@@ -30,3 +30,8 @@ func (p *Prefetcher) FindReferences(index *Index) []Reference {
 
 // KeepLoad takes a value from a record, so that the compiler keeps its load.
 func (p *Prefetcher) KeepLoad(value uint64) { p.loadedSum += value }
+
+// KeepSlot loads the first slot of index for hash.
+func (p *Prefetcher) KeepSlot(index *Index, hash uint32) {
+	p.loadedSum += uint64(index.prefetchSlot(hash))
+}
