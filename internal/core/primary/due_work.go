@@ -3,6 +3,8 @@ package primary
 import (
 	"slices"
 	"time"
+
+	"github.com/rookline/lockcell/internal/core/state"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	// maxBackupWait bounds how long a slice waits for a backup outside the fastest majority, whose clients
 	// would otherwise wait behind a growing backlog.
 	maxBackupWait = 10 * time.Millisecond
+	// targetSliceDuration is how long the primary may need to apply an enlarged slice, for which other requests wait.
+	targetSliceDuration = 10 * time.Millisecond
 )
 
 // slicePacer decides which entries perform a slice of the state machine's due work. Entries can commit
@@ -51,6 +55,34 @@ func (p *slicePacer) recordSlice(now time.Duration, index uint64) {
 func (p *slicePacer) getNextSliceTime() time.Duration {
 	busyAt := max(p.busyAt, min(p.backupBusyAt, p.majorityBusyAt+maxBackupWait))
 	return min(busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
+}
+
+// sliceSizer enlarges the slices while a backlog lasts. Each slice waits for a commit and for the backups, so small
+// ones leave the appliers idle for most of the time.
+type sliceSizer struct {
+	// extraBudgets is logwire.Entry.ExtraExpiryBudgets.
+	extraBudgets uint32
+	// The slice at index was committed at committedAt. isApplying is set until the primary has applied it.
+	index       uint64
+	committedAt time.Duration
+	isApplying  bool
+}
+
+// recordProgress takes the index of the last committed slice, and the primary's own position.
+func (s *sliceSizer) recordProgress(now time.Duration, sliceIndex uint64, applied state.Position) {
+	if !s.isApplying && sliceIndex > s.index {
+		s.index, s.committedAt, s.isApplying = sliceIndex, now, true
+	}
+	if !s.isApplying || applied.Index < s.index {
+		return
+	}
+	s.isApplying = false
+	budgetCount := int64(1 + s.extraBudgets)
+	fittingCount := budgetCount * int64(targetSliceDuration) / int64(max(now-s.committedAt, 1))
+	if !applied.HasDueWork {
+		fittingCount = 1
+	}
+	s.extraBudgets = uint32(min(max(fittingCount, 1), budgetCount+1, 1+state.MaxExtraExpiryBudgets) - 1)
 }
 
 func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {

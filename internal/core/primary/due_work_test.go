@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/core/state"
 )
 
 func TestSlicesBuildNoBacklogOnThePrimary(t *testing.T) {
@@ -66,4 +68,25 @@ func TestSlicesWaitForAMajority(t *testing.T) {
 	pacer.recordSlice(0, 1)
 	pacer.recordProgress(time.Minute, 1, 1, 0, 0)
 	require.Greater(t, pacer.getNextSliceTime(), time.Minute)
+}
+
+func TestSlicesGrowToTheirTargetDurationWhileABacklogLasts(t *testing.T) {
+	var sizer sliceSizer
+	var now time.Duration
+	applySlices := func(count int, budgetDuration time.Duration, hasDueWork bool) uint32 {
+		for range count {
+			index := sizer.index + 1
+			sizer.recordProgress(now, index, state.Position{Index: index - 1, HasDueWork: true})
+			now += budgetDuration * time.Duration(1+sizer.extraBudgets)
+			sizer.recordProgress(now, index, state.Position{Index: index, HasDueWork: hasDueWork})
+			now += time.Second // The time between two slices does not count.
+		}
+		return sizer.extraBudgets
+	}
+	require.EqualValues(t, 1, applySlices(1, targetSliceDuration/4, true))
+	require.EqualValues(t, 3, applySlices(20, targetSliceDuration/4, true))
+	require.EqualValues(t, state.MaxExtraExpiryBudgets, applySlices(20, 0, true))
+	require.Zero(t, applySlices(1, 2*targetSliceDuration, true))
+	require.Positive(t, applySlices(20, 0, true))
+	require.Zero(t, applySlices(1, 0, false))
 }

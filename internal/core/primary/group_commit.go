@@ -55,6 +55,7 @@ func (p *Proposer) Propose(isWithheld bool) {
 		p.node.GetMajorityValue(p.getAppliedIndex),
 		p.getSlowestAppliedIndex(),
 	)
+	term.sizer.recordProgress(p.now, term.pacer.lastCommittedIndex, *p.position)
 	if isWithheld {
 		return
 	}
@@ -81,7 +82,7 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
 		ExtendLeases: term.clock.extendLeases, OutageMs: uint32(term.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
-		DropsHistories: p.takeHistoryDrop(),
+		DropsHistories: p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
 	})
 	for class, taken := range selected {
 		for _, batch := range term.admission.queues[class].batches[:taken.count] {

@@ -50,6 +50,7 @@ type termState struct {
 
 	clock   leaseClock
 	pacer   slicePacer
+	sizer   sliceSizer
 	credit  creditGranter
 	upgrade formatUpgrade
 	// backlogs holds a report from each voter below which a gateway has a backlog of connections.

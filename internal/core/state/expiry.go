@@ -1,14 +1,21 @@
 package state
 
 import (
+	"math"
+
 	"github.com/rookline/lockcell/internal/core/state/results"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/core/state/txn"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // smallStepRecordCount covers a session with a few locks and its spare results.
 const smallStepRecordCount = 2 * results.SpareResultSlots
+
+// MaxExtraExpiryBudgets bounds logwire.Entry.ExtraExpiryBudgets. It is part of the state format.
+const MaxExtraExpiryBudgets = 7
 
 // hasCloseBudget leaves a large session to an entry with an expiry batch, because the primary paces only those.
 func (m *Machine) hasCloseBudget(closed *sessions.Session) bool {
@@ -18,15 +25,23 @@ func (m *Machine) hasCloseBudget(closed *sessions.Session) bool {
 
 // performExpiryBatch gives sessions, locks and retained results a budget each, so that none delays another.
 // The budget grows with commandCount, so that expiries keep their share of a saturated cell.
-func (m *Machine) performExpiryBatch(commandCount int, hasExpiryBatch bool) {
-	budget := txn.ChangeWork * commandCount
+func (m *Machine) performExpiryBatch(commandCount int, body *logwire.Entry) {
+	budget, hasExpiryBatch := txn.ChangeWork*commandCount, !body.DefersDueWork
 	if hasExpiryBatch {
 		budget = max(budget, m.tx.Bounds.MaxExpiryWorkPerEntry)
 	}
+	limits := stepLimits{work: min(budget, m.tx.Bounds.MaxExpiryWorkPerEntry), recordCount: math.MaxInt}
+	if !hasExpiryBatch {
+		limits.recordCount = max(budget/txn.ChangeWork, smallStepRecordCount)
+	}
+	sessionLimits := limits
+	if hasExpiryBatch && m.tx.Header.Format >= wire.StateFormat6 {
+		sessionLimits.work *= 1 + int(min(body.ExtraExpiryBudgets, MaxExtraExpiryBudgets))
+	}
 	countRecords := func(r slab.Reference) int { return m.sessions.Get(r).CountRecords() }
-	m.performSteps(budget, hasExpiryBatch, m.sessions.FindRemovable, m.removeSession, countRecords)
-	m.performSteps(budget, hasExpiryBatch, m.locks.FindDueLock, m.locks.EndLockDelay, m.locks.GetWaiterCount)
-	m.performSteps(budget, hasExpiryBatch, m.locks.FindDueWaiter, m.locks.ExpireWaiter, m.locks.CountAffectedWaiters)
+	m.performSteps(sessionLimits, m.sessions.FindRemovable, m.removeSession, countRecords)
+	m.performSteps(limits, m.locks.FindDueLock, m.locks.EndLockDelay, m.locks.GetWaiterCount)
+	m.performSteps(limits, m.locks.FindDueWaiter, m.locks.ExpireWaiter, m.locks.CountAffectedWaiters)
 	// A command retains at most two results, so removal keeps up with any load.
 	m.results.ExpireResultRuns(m.results.ExpireQueuedResults(budget/txn.ChangeWork + commandCount + 1))
 	if hasExpiryBatch {
@@ -34,15 +49,18 @@ func (m *Machine) performExpiryBatch(commandCount int, hasExpiryBatch bool) {
 	}
 }
 
-// performSteps lets its last step exceed budget, so an entry without an expiry batch begins no large step.
+// stepLimits ends the steps of one kind after work units, or before one with over recordCount records. The last step
+// can exceed work, so an entry without an expiry batch begins no large step.
+type stepLimits struct{ work, recordCount int }
+
 func (m *Machine) performSteps(
-	budget int, hasExpiryBatch bool, findDue func() slab.Reference, performStep func(slab.Reference),
+	limits stepLimits, findDue func() slab.Reference, performStep func(slab.Reference),
 	countRecords func(slab.Reference) int,
 ) {
 	m.tx.Work.BeginPhase()
-	for m.tx.Work.GetDone() < min(budget, m.tx.Bounds.MaxExpiryWorkPerEntry) {
+	for m.tx.Work.GetDone() < limits.work {
 		due := findDue()
-		if due == slab.None || !hasExpiryBatch && countRecords(due) > max(budget/txn.ChangeWork, smallStepRecordCount) {
+		if due == slab.None || countRecords(due) > limits.recordCount {
 			break
 		}
 		m.tx.Work.AddDeletion()

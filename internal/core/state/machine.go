@@ -218,7 +218,7 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	if !m.tx.HasFormat3() {
 		m.performFormat2Expiries(commandCount)
 	} else {
-		m.performExpiryBatch(commandCount, !body.DefersDueWork)
+		m.performExpiryBatch(commandCount, body)
 	}
 	m.groups.ScanNewShards()
 	m.registry.RemoveExpired()

@@ -198,3 +198,24 @@ func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
 	require.Len(t, output.Events, 400)
 	require.True(t, output.Results[0].Response.RemovalDeferred)
 }
+
+func TestExtraExpiryBudgetsEnlargeASliceFromFormat6On(t *testing.T) {
+	const sessionCount, sessionsPerBudget = 100, 4
+	for _, test := range []struct {
+		format, extraBudgets uint32
+		expectedBudgetCount  int
+	}{
+		{wire.StateFormat5, 2, 1}, {wire.StateFormat6, 0, 1}, {wire.StateFormat6, 2, 3},
+		{wire.StateFormat6, 1000, 1 + MaxExtraExpiryBudgets},
+	} {
+		h := newHarnessWithFormat(t, test.format)
+		h.tx.Bounds.MaxExpiryWorkPerEntry = sessionsPerBudget
+		for range sessionCount {
+			h.openSession("")
+		}
+		h.applyLogEntry(&logwire.Entry{
+			ClockAdvanceNs: int64(wire.DefaultSessionLease), ExtraExpiryBudgets: test.extraBudgets,
+		})
+		require.EqualValues(t, sessionCount-sessionsPerBudget*test.expectedBudgetCount, h.Usage().SessionCount)
+	}
+}

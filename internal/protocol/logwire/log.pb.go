@@ -106,8 +106,10 @@ type Entry struct {
 	DiskPressure DiskPressure `protobuf:"varint,12,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	// From state format 5 on, drops the lock and watch histories before the commands, because they alone fill the disks.
 	DropsHistories bool `protobuf:"varint,13,opt,name=drops_histories,json=dropsHistories,proto3" json:"drops_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From state format 6 on, the entry's slice removes expired sessions with this many further budgets of work.
+	ExtraExpiryBudgets uint32 `protobuf:"varint,14,opt,name=extra_expiry_budgets,json=extraExpiryBudgets,proto3" json:"extra_expiry_budgets,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -215,6 +217,13 @@ func (x *Entry) GetDropsHistories() bool {
 		return x.DropsHistories
 	}
 	return false
+}
+
+func (x *Entry) GetExtraExpiryBudgets() uint32 {
+	if x != nil {
+		return x.ExtraExpiryBudgets
+	}
+	return 0
 }
 
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
@@ -610,7 +619,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xe1\x03\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x93\x04\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -626,7 +635,8 @@ const file_log_proto_rawDesc = "" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
 	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x12'\n" +
-	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\"\xb2\x01\n" +
+	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\x120\n" +
+	"\x14extra_expiry_budgets\x18\x0e \x01(\rR\x12extraExpiryBudgets\"\xb2\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +

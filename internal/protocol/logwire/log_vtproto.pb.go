@@ -58,6 +58,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ExtraExpiryBudgets != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraExpiryBudgets))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.DropsHistories {
 		i--
 		if m.DropsHistories {
@@ -522,6 +527,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.DropsHistories {
 		n += 2
 	}
+	if m.ExtraExpiryBudgets != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraExpiryBudgets))
+	}
 	if m.OutageMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
@@ -918,6 +926,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropsHistories = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraExpiryBudgets", wireType)
+			}
+			m.ExtraExpiryBudgets = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraExpiryBudgets |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
@@ -2075,6 +2102,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DropsHistories = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraExpiryBudgets", wireType)
+			}
+			m.ExtraExpiryBudgets = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraExpiryBudgets |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
