@@ -12,6 +12,8 @@ import (
 const (
 	// maxStepsPerRound bounds the packets that one queue of open reads, mirrors or status pushes puts ahead of ordinary responses.
 	maxStepsPerRound = 768
+	// eventsPerStep events of a batch cost as much as one more packet.
+	eventsPerStep = 8
 	// bucketCount spreads the progress notifications over time.
 	bucketCount = 50
 )
@@ -48,6 +50,8 @@ type openReadTable struct {
 	buckets           [bucketCount][]openRead
 	startedCount      int
 	due, dueLockWaits queue[openRead]
+	// stepCount counts the steps of the queue that is being advanced.
+	stepCount int
 	// awaitingMemory has the streams that wait until any part of budgetUnsent is free.
 	awaitingMemory queue[openRead]
 	lockWaits      map[claim][]*lockWait
@@ -123,7 +127,7 @@ func (g *Gateway) advanceOpenReads() {
 		g.due.push(g.awaitingMemory.takeAll()...)
 	}
 	for _, due := range [...]*queue[openRead]{&g.dueLockWaits, &g.due} {
-		for stepCount := 0; stepCount < maxStepsPerRound && len(*due) > 0; stepCount++ {
+		for g.stepCount = 0; g.stepCount < maxStepsPerRound && len(*due) > 0; g.stepCount++ {
 			g.advanceOpenRead(due.pop())
 		}
 	}

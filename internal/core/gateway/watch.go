@@ -159,6 +159,7 @@ func (w *watchCall) sendEvents(g *Gateway, events []*wire.Event, cursor uint64) 
 	if g.maybeBlockStream(w, sizeBytes) {
 		return false
 	}
+	g.stepCount += len(events) / eventsPerStep
 	for ; count < len(events); count, _ = measureBatch(events) {
 		w.sendBatch(g, &wire.WatchBatch{Events: events[:count:count], Cursor: events[count].Revision - 1})
 		events = events[count:]
