@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -51,6 +53,8 @@ type group struct {
 	// unsent is the rest of the latest round, which was planned in roundTerm. Its previous command had sentEpoch.
 	unsent               []*wire.ShardAssignment
 	roundTerm, sentEpoch uint64
+	// nextRoundAt is on the lease clock.
+	nextRoundAt time.Duration
 }
 
 func newGroup(path string) *group {

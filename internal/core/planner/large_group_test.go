@@ -167,3 +167,27 @@ func TestRoundOfSeveralCommandsGroupsTheShardsOfAWorker(t *testing.T) {
 	}
 	require.Len(t, shardCounts, wire.MaxAssignmentsPerCommand/shardsPerWorker)
 }
+
+// A large group that does not change is planned rarely, which must not delay the preparations after a crash.
+func TestLargeGroupIsPlannedWhenAWorkerMissesItsRenewal(t *testing.T) {
+	const workerCount = 20_000
+	f := newFleet(t, fmt.Sprint("start_delay_ms:0 rebalance_delay_ms:0 shard_count:", 10))
+	var sessionIDs []uint64
+	for range workerCount {
+		sessionIDs = append(sessionIDs, f.join("").id)
+	}
+	assignments := f.planner.Plan(f.machine)[0]
+	require.Nil(t, f.submit(assignments).Error)
+	crashedID := assignments.GetAssignShards().Assignments[0].SessionId
+	f.applyUnobserved(&logwire.Entry{ClockAdvanceNs: int64(wire.DefaultSessionLease/2 - 300*time.Millisecond)})
+	for ids := range slices.Chunk(slices.DeleteFunc(sessionIDs, func(id uint64) bool { return id == crashedID }), 1000) {
+		f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{SessionIds: ids}}})
+	}
+	require.Empty(t, f.planner.Plan(f.machine))
+	f.applyUnobserved(&logwire.Entry{ClockAdvanceNs: int64(301 * time.Millisecond)})
+	requests := f.planner.Plan(f.machine)
+	require.Len(t, requests, 1)
+	require.False(t, f.planner.AreRequestsApplied())
+	require.Nil(t, f.submit(requests[0]).Error)
+	require.True(t, f.planner.AreRequestsApplied())
+}

@@ -7,6 +7,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state"
@@ -17,8 +18,8 @@ const (
 	// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
 	// delays may have passed, or its last command was lost or refused.
 	replanInterval = 200 * time.Millisecond
-	// replanIntervalPerWorker lengthens that for a large group, whose idle rounds then take about 3% of a core.
-	replanIntervalPerWorker = 16 * time.Microsecond
+	// replanIntervalPerWorker lengthens that for a large group, until one of the instants of getNextRoundTime.
+	replanIntervalPerWorker = 64 * time.Microsecond
 	// maxRoundAge bounds how long the rest of a round delays more urgent assignments, such as those after a crash.
 	maxRoundAge = 4 * time.Second
 )
@@ -31,15 +32,18 @@ type Planner struct {
 	// nextIndex rotates through versions, so that a busy group does not delay the others.
 	nextIndex  int
 	hasBacklog bool
+	// sentEpochs holds the epochs of the last requests, by path.
+	sentEpochs map[string]uint64
 }
 
 // Plan returns AssignShards requests with at most wire.MaxAssignmentsPerCommand assignments in all. The caller proposes
-// them and calls Plan again once they are answered, after a pause unless HasBacklog is true.
+// them and calls Plan again once they are answered or applied, after a pause unless HasBacklog is true.
 //
 // The first call for a machine reads every shard. A later call continues a round, or takes time in proportion to the
 // workers of the changed groups and to the changed shards. Plan may run concurrently with machine.Apply.
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
+	clear(p.sentEpochs)
 	position, budget := machine.Position(), wire.MaxAssignmentsPerCommand
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
@@ -47,16 +51,18 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 		g := p.groups[current.Path]
 		if !g.canContinueRound(current, position) {
 			g.unsent = nil
-			if !g.needsRound(current, position.LeaseClock) || !g.update(machine) {
+			if g.Version == current.Version && position.LeaseClock < g.nextRoundAt || !g.update(machine) {
 				continue
 			}
 			g.unsent, g.roundTerm, current = planRound(g, budget), position.Term, g.GroupVersion
+			g.nextRoundAt = g.getNextRoundTime()
 		}
 		if count := min(len(g.unsent), budget); count > 0 {
 			requests = append(requests, &wire.Request{Operation: &wire.Request_AssignShards{
 				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: current.Epoch, Assignments: g.unsent[:count]},
 			}})
 			g.unsent, g.sentEpoch, budget = g.unsent[count:], current.Epoch, budget-count
+			p.sentEpochs[g.Path] = current.Epoch
 		}
 	}
 	p.hasBacklog = budget == 0
@@ -70,9 +76,32 @@ func (g *group) canContinueRound(current state.GroupVersion, position state.Posi
 		position.Term == g.roundTerm && position.LeaseClock < g.LeaseClock+maxRoundAge
 }
 
-func (g *group) needsRound(current state.GroupVersion, now time.Duration) bool {
-	return g.Version != current.Version ||
-		now >= g.LeaseClock+max(replanInterval, time.Duration(len(g.Workers))*replanIntervalPerWorker)
+// getNextRoundTime follows a round. It returns when the next one is due if the group does not change.
+func (g *group) getNextRoundTime() time.Duration {
+	dueAt := g.LeaseClock + time.Duration(len(g.Workers))*replanIntervalPerWorker
+	include := func(instant time.Duration) {
+		if instant > g.LeaseClock {
+			dueAt = min(dueAt, instant)
+		}
+	}
+	include(g.GrantsBeginAt)
+	include(g.MembershipChangedAt + g.RebalanceDelay)
+	for index := range g.Workers {
+		include(g.Workers[index].UnresponsiveAt)
+	}
+	if len(g.unsent) > 0 { // The commands may be lost or refused.
+		dueAt = 0
+	}
+	return max(dueAt, g.LeaseClock+replanInterval)
+}
+
+// AreRequestsApplied reports whether the machine has applied every request of the last call of Plan, with an effect.
+func (p *Planner) AreRequestsApplied() bool {
+	p.versions = p.machine.AppendGroupVersions(p.versions[:0])
+	return !slices.ContainsFunc(p.versions, func(current state.GroupVersion) bool {
+		epoch, isSent := p.sentEpochs[current.Path]
+		return isSent && current.Epoch == epoch
+	})
 }
 
 // HasBacklog reports whether the last call of Plan stopped at its limit.
@@ -82,7 +111,7 @@ func (p *Planner) HasBacklog() bool { return p.hasBacklog }
 // to free its memory.
 func (p *Planner) updateGroups(machine *state.Machine) {
 	if p.machine != machine {
-		*p = Planner{machine: machine, groups: map[string]*group{}}
+		*p = Planner{machine: machine, groups: map[string]*group{}, sentEpochs: map[string]uint64{}}
 	}
 	p.versions = machine.AppendGroupVersions(p.versions[:0])
 	for _, current := range p.versions {

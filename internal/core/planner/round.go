@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,25 +45,28 @@ func planRound(g *group, minBudget int) []*wire.ShardAssignment {
 	return r.assignments
 }
 
-// groupByReceiver puts the assignments of each worker into one command, if they need several commands in all.
+// groupByReceiver puts the assignments of each worker into one command, if they need several commands in all. The
+// workers keep the order of their first assignments, so adjacent ones get adjacent shards, which share cache lines.
 func groupByReceiver(assignments []*wire.ShardAssignment) {
 	if len(assignments) <= wire.MaxAssignmentsPerCommand {
 		return
 	}
-	// The position keeps the order of equal receivers, at less cost than a stable sort.
-	type sortKey struct {
-		sessionID uint64
-		position  int
-	}
-	keys, unsorted := make([]sortKey, len(assignments)), slices.Clone(assignments)
+	// This is a counting sort, whose key is the position of a receiver's first assignment.
+	keyByReceiver, keys, offsets := map[uint64]int{}, make([]int, len(assignments)), make([]int, len(assignments)+1)
 	for position, assignment := range assignments {
-		keys[position] = sortKey{assignment.SessionId, position}
+		key, isKnown := keyByReceiver[assignment.SessionId]
+		if !isKnown {
+			key, keyByReceiver[assignment.SessionId] = position, position
+		}
+		keys[position] = key
+		offsets[key+1]++
 	}
-	slices.SortFunc(keys, func(a, b sortKey) int {
-		return cmp.Or(cmp.Compare(a.sessionID, b.sessionID), a.position-b.position)
-	})
-	for position, key := range keys {
-		assignments[position] = unsorted[key.position]
+	for key := range assignments {
+		offsets[key+1] += offsets[key]
+	}
+	for position, assignment := range slices.Clone(assignments) {
+		assignments[offsets[keys[position]]] = assignment
+		offsets[keys[position]]++
 	}
 }
 

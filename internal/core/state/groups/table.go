@@ -364,8 +364,10 @@ func (t *Table) getShardLimit(g *group) uint32 {
 // third. The worker has probably crashed.
 func (t *Table) isUnresponsive(session slab.Reference) bool {
 	s := t.sessions.Get(session)
-	return s.IsRevoked || s.Deadline-t.tx.Header.LeaseClock < s.GetLease()/2
+	return s.IsRevoked || t.tx.Header.LeaseClock >= getUnresponsiveTime(s)
 }
+
+func getUnresponsiveTime(s *sessions.Session) time.Duration { return s.Deadline - s.GetLease()/2 + 1 }
 
 // GetReservedShardCount returns for how many shards all groups together have memory.
 func (t *Table) GetReservedShardCount() (shardCount int) {

@@ -50,6 +50,8 @@ type WorkerView struct {
 	// ClaimCount counts the shards that the worker holds or waits for. Its session can have FreeClaimCount more.
 	ClaimCount, FreeClaimCount int
 	JoinedAt, RenewedAt        time.Duration
+	// UnresponsiveAt is when IsUnresponsive begins without another renewal.
+	UnresponsiveAt time.Duration
 	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
 	IsUnresponsive, IsEnding bool
 	IsLeaving, IsCordoned    bool
@@ -191,7 +193,7 @@ func (t *Table) StepWorkerViews(view *GroupView) (isComplete, isAvailable bool) 
 		s, crash := t.sessions.Get(w.session), t.findCrashBackoff(w)
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
-			HostHash: w.crashKeys[1], RenewedAt: s.GetLastRenewalTime(),
+			HostHash: w.crashKeys[1], RenewedAt: s.GetLastRenewalTime(), UnresponsiveAt: getUnresponsiveTime(s),
 			ClaimCount: int(w.claimCount), FreeClaimCount: t.locks.GetFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
 			IsUnresponsive: t.isUnresponsive(w.session), IsEnding: s.IsRevoked || s.Deadline <= h.LeaseClock,
