@@ -212,6 +212,9 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
 		return now
 	}
+	if c != p.active && c.status.GetShedding() && !call.Request.IsLargeWrite() {
+		return call.sentAt + p.roundTrip.getBound() // The gateway says that only it is slow.
+	}
 	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {

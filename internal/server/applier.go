@@ -4,10 +4,15 @@ import (
 	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/apply"
+	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/server/latency"
 )
+
+// applyStepBytes of entries take a few milliseconds. The results of a backlog are reported after each such step, so the
+// first request in it does not wait for the last.
+const applyStepBytes = 64 << 10
 
 // applier applies committed entries as a task of the loop, and installs snapshots on a goroutine of its own.
 type applier struct {
@@ -62,10 +67,32 @@ func (e *engine) runSnapshotInstaller() {
 }
 
 func (e *engine) applyQueued() error {
-	batches := e.applier.inbox.TakeAll(nil)
-	if len(batches) == 0 {
-		return nil
+	for batches := e.applier.inbox.TakeAll(nil); len(batches) > 0; {
+		batchCount := countBatchesOfStep(batches)
+		if err := e.applyStep(batches[:batchCount]); err != nil {
+			return err
+		}
+		batches = batches[batchCount:]
+		if len(batches) > 0 {
+			e.server.mesh.Wake()
+		}
 	}
+	return nil
+}
+
+// countBatchesOfStep returns how many of batches are applied before their results are reported.
+func countBatchesOfStep(batches []*logwire.CommittedBatch) int {
+	sizeBytes := 0
+	for index, batch := range batches {
+		sizeBytes += logstream.MeasureEntries(batch.Entries...)
+		if sizeBytes >= applyStepBytes {
+			return index + 1
+		}
+	}
+	return len(batches)
+}
+
+func (e *engine) applyStep(batches []*logwire.CommittedBatch) error {
 	defer e.server.metrics.latency.StartStage(latency.StageApply).Finish()
 	output, err := apply.Batches(e.machine, batches, e.server.gatewayNonce)
 	if err != nil {

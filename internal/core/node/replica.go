@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,6 +64,8 @@ type Replica struct {
 
 	log       *logstream.Log
 	publisher *logstream.Publisher
+	// dispatchTimes has the time at which each unapplied batch was passed to the workers.
+	dispatchTimes []time.Duration
 	// load includes ownConnectionCount and the load of the children.
 	load               logstream.Load
 	ownConnectionCount uint32
@@ -91,9 +94,20 @@ func (r *Replica) startLogRead(request logcache.Request, finish func(logcache.Re
 func (r *Replica) dispatchBatches() {
 	if len(r.applyBatches) > 0 {
 		r.workers.Apply(r.applyBatches)
+		for range r.applyBatches {
+			r.dispatchTimes = append(r.dispatchTimes, r.node.now)
+		}
 	}
 	r.applyBatches = nil
 	r.dispatchWrites()
+}
+
+// getApplyLag returns for how long the oldest unapplied batch has waited.
+func (r *Replica) getApplyLag() time.Duration {
+	if r == nil || len(r.dispatchTimes) == 0 {
+		return 0
+	}
+	return r.node.now - r.dispatchTimes[0]
 }
 
 // Attach makes Replica, with its state in Machine, the node's replica.
@@ -147,6 +161,7 @@ type Applied struct {
 
 func (a Applied) applyTo(n *Node) {
 	if n.replica == a.Replica {
+		n.replica.dispatchTimes = slices.Delete(n.replica.dispatchTimes, 0, len(a.Batches))
 		n.replica.Member.FinishApply(a.Batches, a.Output)
 	}
 }

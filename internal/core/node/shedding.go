@@ -14,6 +14,7 @@ func (n *Node) flushShedder() {
 	n.shedder.Flush(shedding.Conditions{
 		Now: n.now, HasPrimary: n.view.Primary != "", IsPrimary: n.view.Primary == n.name,
 		IsLoaded:      n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount && n.hasRequests(),
+		ApplyLag:      n.replica.getApplyLag(),
 		SendsRequests: !n.isPaced || n.hasPolled,
 	})
 	n.gateway.SetShedFraction(n.shedder.GetFraction())

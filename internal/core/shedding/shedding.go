@@ -31,6 +31,11 @@ const (
 	// The clients return more slowly than they leave, because their return may be what makes the member slow.
 	increaseGain = 0.1
 	decreaseGain = 0.015
+
+	// A member sheds all clients at once while its applier is later than stallFactor times the median, plus stallMargin.
+	// Unlike the delay, that lateness needs no lasting evidence, because no failover or other member causes it.
+	stallFactor = 2
+	stallMargin = 50 * time.Millisecond
 )
 
 // Effects receives the outputs of a Controller. No method may block or call back into the Controller.
@@ -50,6 +55,7 @@ type Controller struct {
 	// median is that of the cell, and is valid before medianExpiresAt.
 	median, medianExpiresAt time.Duration
 	fraction                float64
+	isStalled               bool
 }
 
 type receivedReport struct {
@@ -70,10 +76,21 @@ type Conditions struct {
 	IsLoaded bool
 	// SendsRequests says that the clients' requests leave in this round. A probe and a report share their frame.
 	SendsRequests bool
+	// ApplyLag is how long the oldest committed entry has waited for the member's applier.
+	ApplyLag time.Duration
 }
 
 // GetFraction returns the fraction of the connections whose clients should leave, from 0 to 1.
-func (c *Controller) GetFraction() float64 { return c.fraction }
+func (c *Controller) GetFraction() float64 {
+	switch {
+	case defect.IsEnabled(defect.OmitShedding):
+		return 0
+	case c.isStalled:
+		return 1
+	default:
+		return c.fraction
+	}
+}
 
 // FinishProbe completes Effects.StartProbe.
 func (c *Controller) FinishProbe(now time.Duration) { c.meter.finishProbe(now) }
@@ -101,6 +118,7 @@ func (c *Controller) Flush(round Conditions) {
 		c.loadedUntil = round.Now + retention
 	}
 	isMeasuring := round.Now < c.loadedUntil
+	c.isStalled = isMeasuring && round.Now < c.medianExpiresAt && round.ApplyLag > stallFactor*c.median+stallMargin
 	if !isMeasuring {
 		c.meter.reset(round.Now)
 	}
@@ -159,7 +177,7 @@ func (c *Controller) reportDelays(round Conditions) {
 // adjustFraction keeps the fraction while the median is unknown, because a slow link also delays that.
 func (c *Controller) adjustFraction(now time.Duration) {
 	delay, isKnown := c.meter.getLastingDelay()
-	if !isKnown || now >= c.medianExpiresAt || defect.IsEnabled(defect.OmitShedding) {
+	if !isKnown || now >= c.medianExpiresAt {
 		return
 	}
 	limit := toleranceFactor*float64(c.median) + float64(toleranceMargin)

@@ -43,6 +43,7 @@ var flowScenarios = []flowScenario{
 	{"slow links in a tree", runLogOverload(smallWrites, 6), nil},
 	{"slow backup", runSlowMember(0), nil},
 	{"slow gateway", runSlowMember(4), []defect.Name{defect.OmitShedding}},
+	{"stalls of one applier", runStallsOfOneApplier, nil},
 	{"uniformly slow gateways", runUniformlySlowMembers, nil},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},

@@ -77,6 +77,20 @@ func runSlowMember(gatewayCount int) func(*simulation) {
 	}
 }
 
+// Each stall is too short to make the member lag or to raise its delay, but together they affect 4% of the requests.
+func runStallsOfOneApplier(s *simulation) {
+	const stallDuration, stallInterval, stallCount = 300 * time.Millisecond, 2 * time.Second, 3
+	f, members := s.startSheddingFleet(4)
+	slow := f.findBusiestMember(members)
+	for number := range stallCount {
+		s.schedule(nil, time.Duration(number)*stallInterval, func() {
+			s.schedule(nil, stallDuration, s.pause(&slow.applier))
+		})
+	}
+	_, p99 := f.measure(stallCount * stallInterval)
+	s.requireWithin(stallDuration/3, p99, "the p99 beside an applier that stalls")
+}
+
 // Failovers delay all members alike, and so does a lack of CPU everywhere.
 func runUniformlySlowMembers(s *simulation) {
 	f, members := s.startSheddingFleet(4)
