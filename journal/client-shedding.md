@@ -22,6 +22,16 @@ connections. [Architecture](../docs/architecture.md#slow-members) has the rules.
 The first version ranked a shed connection above the primary. With five voters, a quarter of the clients have the primary as their standby, so they stayed, and
 the simulated p99 remained 52 ms against a normal 12.
 
+The first version also counted the peers' requests as load. The probes of an idle cell then kept each other going, which we noticed only because the simulator
+gave such a cell more CPU and so no longer caught a deliberate defect. Only the requests of a member's own clients count now.
+
+## Stalls of the applier
+
+At ten times the rates on separate machines, the remaining tail came from stalls of 100 to 400 ms in the appliers of one or two gateways. They end before the
+median of seven periods notices them, and before a gateway counts as lagging. A faster controller would react to noise: any member that is over the limit an
+eighth of the time would end up shedding all clients. The lateness of the applier needs no comparison in time, because no failover causes it, so it acts at once.
+In `stalls of one applier`, that lowered the p99 from 237-250 ms to under 100.
+
 ## Measurements
 
 The scenarios `slow backup` and `slow gateway` of `TestFlowControl` stop one member for half of each 100 ms. In eight seeds each, the p99 was within twice the

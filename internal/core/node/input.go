@@ -17,7 +17,7 @@ type Message struct {
 
 func (m Message) applyTo(n *Node) {
 	if m.Body.CommandBatch != nil || m.Body.ReadIndexRequest != nil {
-		n.load.recordRequest(n.now)
+		n.load.recordRound(n.now)
 	}
 	switch {
 	case m.Body.DelayReport != nil || m.Body.DelayMedian != nil:
@@ -68,7 +68,8 @@ func (r Reconnect) applyTo(n *Node) {
 type Request struct{ Call *router.Call }
 
 func (r Request) applyTo(n *Node) {
-	n.load.recordRequest(n.now)
+	n.load.recordRound(n.now)
+	n.clientLoad.recordRequest(n.now)
 	n.router.Submit(r.Call)
 }
 

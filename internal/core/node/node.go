@@ -85,8 +85,9 @@ type Node struct {
 	aliasIDs        []uint64
 	aliasMembership *peerwire.Membership
 
-	load    loadMeter
-	isPaced bool
+	// load counts the rounds with a request of a client or a peer, and clientLoad each request of a client.
+	load, clientLoad loadMeter
+	isPaced          bool
 	// hasPolled is set from BeginPoll, which was at polledAt, until the end of the next round.
 	hasPolled bool
 	polledAt  time.Duration

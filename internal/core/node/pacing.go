@@ -21,7 +21,7 @@ const (
 	loadWindow = 64 * time.Millisecond
 )
 
-// loadMeter is a ring of the times of the latest rounds with a new request. nextIndex has the oldest.
+// loadMeter is a ring of the times of the latest requests. nextIndex has the oldest.
 type loadMeter struct {
 	requestTimes [16]time.Duration
 	nextIndex    int
@@ -29,10 +29,20 @@ type loadMeter struct {
 }
 
 func (m *loadMeter) recordRequest(now time.Duration) {
+	m.requestTimes[m.nextIndex], m.latestTime = now, now
+	m.nextIndex = (m.nextIndex + 1) % len(m.requestTimes)
+}
+
+// recordRound is recordRequest for only the first request of a round.
+func (m *loadMeter) recordRound(now time.Duration) {
 	if now != m.latestTime {
-		m.requestTimes[m.nextIndex], m.latestTime = now, now
-		m.nextIndex = (m.nextIndex + 1) % len(m.requestTimes)
+		m.recordRequest(now)
 	}
+}
+
+func (m *loadMeter) isLoaded(now time.Duration) bool {
+	oldest := m.requestTimes[m.nextIndex]
+	return oldest != 0 && now-oldest <= loadWindow
 }
 
 // deferredMessage is a message that no request waits for. Under load it shares the frame of the next other message to
@@ -46,13 +56,8 @@ type deferredMessage struct {
 // delayed.
 func (n *Node) IsPaced() bool { return n.isPaced }
 
-func (n *Node) hasRequests() bool {
-	oldest := n.load.requestTimes[n.load.nextIndex]
-	return oldest != 0 && n.now-oldest <= loadWindow
-}
-
 func (n *Node) updatePacing() {
-	n.isPaced = n.PollInterval > 0 && n.hasRequests() && n.view.Primary != "" &&
+	n.isPaced = n.PollInterval > 0 && n.load.isLoaded(n.now) && n.view.Primary != "" &&
 		n.replica != nil && n.getBusiestConnectionCount() >= minPacedConnectionCount
 }
 

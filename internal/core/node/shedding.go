@@ -11,9 +11,10 @@ import (
 var delayProbe = &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}
 
 func (n *Node) flushShedder() {
+	hasManyClients := n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount
 	n.shedder.Flush(shedding.Conditions{
 		Now: n.now, HasPrimary: n.view.Primary != "", IsPrimary: n.view.Primary == n.name,
-		IsLoaded:      n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount && n.hasRequests(),
+		IsLoaded:      hasManyClients && n.clientLoad.isLoaded(n.now),
 		ApplyLag:      n.replica.getApplyLag(),
 		SendsRequests: !n.isPaced || n.hasPolled,
 	})
