@@ -163,6 +163,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [benchmark-series](benchmark-series.md): Two series of that comparison, and which one the manual shows.
 - [real-machines](real-machines.md): Power loss, slow disks and clock steps on five machines.
 - [baseline-at-scale](baseline-at-scale.md): Where the time goes in `65b3af6` on many machines.
+- [tree-at-scale](tree-at-scale.md): Where the time goes with the tree, shedding and the dial scheduler, on separate machines.
 - [thousand-machines](thousand-machines.md): The drill on 1,000 machines.
 - [hundred-thousand-connections](hundred-thousand-connections.md): A cell with 100,000 connections.
 - [bursts](bursts.md): A whole fleet acts at once.
