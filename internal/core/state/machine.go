@@ -90,16 +90,15 @@ type Machine struct {
 	registry *registry.Table
 
 	// The remaining fields belong to the goroutine that calls Apply.
-	decoders       [entriesPerPrefetch]logwire.EntryDecoder
-	filePrefetcher *files.Prefetcher
+	decoders          [entriesPerPrefetch]logwire.EntryDecoder
+	filePrefetcher    *files.Prefetcher
+	commandPrefetcher commandPrefetcher
 	// defersLargeSteps is set in an entry without an expiry batch.
 	defersLargeSteps bool
 	// deferredRemovals is keyed by session ID.
 	deferredRemovals map[uint64]*removal
 	// releasedResults are the heldResults of the sessions that the current entry has removed.
 	releasedResults []Result
-	// renewedIDs and requesterIDs are the scratch space of prefetchSessions.
-	renewedIDs, requesterIDs []uint64
 }
 
 type committedState struct {
@@ -207,6 +206,8 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	m.tx.Header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
 	m.tx.Work.BeginPhase()
 	m.defersLargeSteps = body.DefersDueWork && m.tx.HasFormat3()
+	m.commandPrefetcher.reset(body)
+	defer m.commandPrefetcher.reset(nil)
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
@@ -232,12 +233,8 @@ func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, 
 	if needsResults {
 		output.Results = slices.Grow(output.Results, len(commands))
 	}
-	prefetchedCount := 0
-	for index, command := range commands {
-		if index == prefetchedCount {
-			prefetchedCount += m.prefetchSessions(commands[index:])
-			m.locks.Prefetch(commands[index:prefetchedCount])
-		}
+	for _, command := range commands {
+		m.prefetchNextCommand()
 		m.tx.BeginCommand(command.Request)
 		m.results.ApplyRequest(command.Request, command.Caller)
 		if needsResults {

@@ -227,7 +227,8 @@ func TestSessionsAndLocksHoldFewPointers(t *testing.T) {
 	const sessionCount = 20000
 	h := newHarness(t, 0)
 	populateFleet(h, sessionCount)
-	runtime.GC() // Pools are emptied by the second collection.
+	h.applyLogEntry(&logwire.Entry{DropsHistories: true}) // The buckets of the lock history have a fixed size.
+	runtime.GC()                                          // Pools are emptied by the second collection.
 	liveBefore, scannableBefore := readHeapBytes()
 	reopened := openHarness(t, h.store, txn.DefaultBounds)
 	live, scannable := readHeapBytes()

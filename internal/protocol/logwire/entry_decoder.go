@@ -16,6 +16,7 @@ const (
 	requestTransactionField    = 3
 	requestAcquireField        = 4
 	requestReleaseField        = 5
+	requestRenewalField        = 6
 	transactionConditionsField = 1
 	transactionOperationsField = 2
 )
@@ -23,8 +24,11 @@ const (
 // maxReusedMessageCount bounds the messages of one type that an EntryDecoder keeps, and that the collector scans.
 const maxReusedMessageCount = 2048
 
-// EntryDecoder decodes entries like UnmarshalVTUnsafe, but without allocations for transactions, acquires and
-// releases. It only supplies the messages: the generated code decodes their other fields.
+// maxReusedSessionIDCount bounds the memory that each reused renewal keeps.
+const maxReusedSessionIDCount = 32
+
+// EntryDecoder decodes entries like UnmarshalVTUnsafe, but without allocations for transactions, acquires, releases
+// and renewals. It only supplies the messages: the generated code decodes their other fields.
 // The zero value is ready for use.
 type EntryDecoder struct {
 	entry        Entry
@@ -33,6 +37,7 @@ type EntryDecoder struct {
 	transactions messageArena[reusedOperation[wire.Request_Transaction, wire.Transaction]]
 	acquires     messageArena[reusedOperation[wire.Request_Acquire, wire.Acquire]]
 	releases     messageArena[reusedOperation[wire.Request_Release, wire.Release]]
+	renewals     messageArena[reusedOperation[wire.Request_RenewSessions, wire.RenewSessions]]
 	conditions   messageArena[wire.Condition]
 	operations   messageArena[wire.FileOperation]
 }
@@ -80,6 +85,15 @@ func (d *EntryDecoder) Reset() {
 	for index := range transactions {
 		used := &transactions[index].operation
 		*used = wire.Transaction{Conditions: truncateSlice(used.Conditions), Operations: truncateSlice(used.Operations)}
+	}
+	renewals := d.renewals.reclaim()
+	for index := range renewals {
+		used := &renewals[index].operation
+		ids := used.SessionIds[:0]
+		if cap(ids) > maxReusedSessionIDCount {
+			ids = nil
+		}
+		*used = wire.RenewSessions{SessionIds: ids}
 	}
 	clear(d.commands.reclaim())
 	clear(d.acquires.reclaim())
@@ -189,6 +203,10 @@ func (d *EntryDecoder) decodeRequest(reused *reusedCommand, encoded []byte) erro
 				release := d.releases.allocate()
 				request.Operation, release.oneofCase.Release = &release.oneofCase, &release.operation
 				return true, release.operation.UnmarshalVTUnsafe(content)
+			case number == requestRenewalField:
+				renewal := d.renewals.allocate()
+				request.Operation, renewal.oneofCase.RenewSessions = &renewal.oneofCase, &renewal.operation
+				return true, renewal.operation.UnmarshalVTUnsafe(content)
 			case number == requestTransactionField:
 				transaction := d.transactions.allocate()
 				request.Operation, transaction.oneofCase.Transaction = &transaction.oneofCase, &transaction.operation

@@ -17,6 +17,8 @@ const (
 	partitionsPerReserve = 4
 	// Tables are merged with the next older one once they have mergeSizeRatio times its size.
 	mergeSizeRatio = 3
+	// replacementsPerBatch keys load their buckets into the CPU's cache together.
+	replacementsPerBatch = 32
 )
 
 // edit builds the next version. It implements kv.Writer for range deletions followed by keys in ascending order.
@@ -31,11 +33,18 @@ type edit struct {
 	// writer.partition is the one that is being written, or nil.
 	writer *tableWriter
 	cursor *mergingCursor
+	// replacements are keys of writer.partition whose previous values still count as live.
+	replacements []replacement
 
 	changedFiles []*dataFile
 	// The edit has a reference to each of these.
 	createdFiles  []*dataFile
 	createdTables []*table
+}
+
+type replacement struct {
+	keyHash   uint64
+	keyLength int
 }
 
 // newEdit requires s.writeMutex, and a store that has not been closed.
@@ -57,10 +66,14 @@ func (e *edit) getFillRatio(p *partition) float64 {
 // Set implements kv.Writer.
 func (e *edit) Set(key, value []byte) {
 	p := findPartition(e.partitions, key)
+	mayExist := p != nil && bytes.Compare(key, p.largest) <= 0
+	if !mayExist {
+		e.countReplacements()
+	}
 	switch {
 	case p == nil:
 		e.createPartition(key[:min(len(key), 1)])
-	case bytes.Compare(key, p.largest) > 0 && e.getFillRatio(p) >= 1: // Ascending keys need no later split.
+	case !mayExist && e.getFillRatio(p) >= 1: // Ascending keys need no later split.
 		e.createPartition(append(slices.Clip(p.largest), 0))
 	default:
 		e.continuePartition(p)
@@ -69,16 +82,29 @@ func (e *edit) Set(key, value []byte) {
 		return
 	}
 	keyHash := e.store.hashKey(key)
-	previousBytes, _, _ := e.writer.partition.estimateRecord(keyHash)
-	if previousBytes > 0 {
-		e.writer.partition.countRecord(key, previousBytes, -1)
+	if mayExist {
+		e.writer.partition.prefetchBuckets(keyHash)
+		e.replacements = append(e.replacements, replacement{keyHash, len(key)})
 	}
 	e.countValue(key, e.writer.addValue(key, keyHash, value))
+	if len(e.replacements) == replacementsPerBatch {
+		e.countReplacements()
+	}
+}
+
+// countReplacements must precede the next table of the writer's partition.
+func (e *edit) countReplacements() {
+	for _, replaced := range e.replacements {
+		if previousBytes, _, _ := e.writer.partition.estimateRecord(replaced.keyHash); previousBytes > 0 {
+			e.writer.partition.countRecord(replaced.keyLength, previousBytes, -1)
+		}
+	}
+	e.replacements = e.replacements[:0]
 }
 
 func (e *edit) countValue(key []byte, recordBytes uint32) {
 	p := e.writer.partition
-	p.countRecord(key, recordBytes, 1)
+	p.countRecord(len(key), recordBytes, 1)
 	e.totalBytes += int64(recordBytes)
 	if bytes.Compare(key, p.largest) > 0 {
 		p.largest = append(p.largest[:0], key...)
@@ -92,13 +118,14 @@ func (e *edit) Delete(key []byte) {
 		return
 	}
 	keyHash := e.store.hashKey(key)
+	p.prefetchBuckets(keyHash)
 	previousBytes, mayExist, err := p.estimateRecord(keyHash)
 	if !mayExist && err == nil {
 		return
 	}
 	e.continuePartition(p)
 	if previousBytes > 0 {
-		e.writer.partition.countRecord(key, previousBytes, -1)
+		e.writer.partition.countRecord(len(key), previousBytes, -1)
 	}
 	e.writer.addRecord(kindDeletion, key, keyHash, nil)
 }
@@ -137,6 +164,7 @@ func (e *edit) finishPartition() {
 	if p == nil {
 		return
 	}
+	e.countReplacements()
 	isNew := len(p.tables) == 0
 	e.finishTable()
 	if isNew {

@@ -2,9 +2,10 @@ package filestore
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sort"
+
+	"github.com/rookline/lockcell/internal/base/cpucache"
 )
 
 // partitionFields are the numbers that the manifest stores for a partition.
@@ -48,14 +49,12 @@ func (p *partition) getGarbageBytes() int64 { return max(int64(p.Length)-p.LiveB
 // prefetchBuckets loads the bucket of keyHash in each table. The cache misses of this short loop overlap, while those
 // of the searches would follow each other.
 func (p *partition) prefetchBuckets(keyHash uint64) {
-	var loadedSum byte
 	for _, table := range p.tables {
 		offset := selectBucket(keyHash, table.BucketCount) * bucketBytes
 		if page := table.indexPages[offset/indexPageBytes].Load(); page != nil {
-			loadedSum += page[offset%indexPageBytes]
+			cpucache.Prefetch(&page[offset%indexPageBytes])
 		}
 	}
-	runtime.KeepAlive(loadedSum)
 }
 
 // readValue returns a slice of buffer.
@@ -74,7 +73,6 @@ func (p *partition) readValue(key []byte, keyHash uint64, buffer *[]byte) (value
 // estimateRecord searches only the hash indexes. If mayExist is false, no table has a record with keyHash. Otherwise
 // recordBytes is the rounded length of the newest one, or 0 for a deletion, unless two hashes collide.
 func (p *partition) estimateRecord(keyHash uint64) (recordBytes uint32, mayExist bool, err error) {
-	p.prefetchBuckets(keyHash)
 	for _, table := range slices.Backward(p.tables) {
 		mayExist, err = table.searchIndex(keyHash, func(estimate extent) (bool, error) {
 			recordBytes = estimate.length
@@ -88,10 +86,10 @@ func (p *partition) estimateRecord(keyHash uint64) (recordBytes uint32, mayExist
 }
 
 // countRecord adds a value to LiveBytes and KeyCount if sign is 1, and subtracts it if sign is -1.
-func (p *partition) countRecord(key []byte, recordBytes uint32, sign int64) {
+func (p *partition) countRecord(keyLength int, recordBytes uint32, sign int64) {
 	costBytes := int64((recordBytes + slotLengthUnit - 1) / slotLengthUnit * slotLengthUnit)
-	if costBytes > int64(len(key)+maxRecordHeaderBytes+maxInlineValueBytes) {
-		costBytes += int64(maxRecordHeaderBytes + len(key)) // Its reference.
+	if costBytes > int64(keyLength+maxRecordHeaderBytes+maxInlineValueBytes) {
+		costBytes += int64(maxRecordHeaderBytes + keyLength) // Its reference.
 	}
 	costBytes += bucketBytes / meanKeysPerBucket
 	p.LiveBytes = max(p.LiveBytes+sign*costBytes, 0)

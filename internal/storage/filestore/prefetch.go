@@ -22,6 +22,7 @@ func (s *Store) Prefetch(keys [][]byte) {
 		if p := findPartition(current.partitions, key); p != nil {
 			keyHash := s.hashKey(key)
 			p.readAheadBuckets(keyHash)
+			p.prefetchBuckets(keyHash)
 			lookups = append(lookups, lookup{p, keyHash})
 		}
 	}
@@ -42,7 +43,6 @@ func (p *partition) readAheadBuckets(keyHash uint64) {
 
 // readAheadRecord requests the newest record with keyHash, if there is one.
 func (p *partition) readAheadRecord(keyHash uint64) {
-	p.prefetchBuckets(keyHash)
 	for _, table := range slices.Backward(p.tables) {
 		found, err := table.searchIndex(keyHash, func(estimate extent) (bool, error) {
 			p.file.readAhead(extent{estimate.offset, max(estimate.length, 1)}) // A deletion has length 0.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/base/cpucache"
 )
 
 const (
@@ -24,7 +26,8 @@ const (
 	keyOverheadBytes   = 32
 	slotHashShift      = 32
 	unindexedHashCount = 2048
-	recordsPerPrefetch = 64
+	// prefetchDistance is how many records ahead a loop loads into the CPU's cache.
+	prefetchDistance = 16
 )
 
 var (
@@ -84,8 +87,6 @@ type delta struct {
 	// unindexed has the slots of the records that await indexRecords. unindexedHashes is a filter of their keys.
 	unindexed       []uint64
 	unindexedHashes [unindexedHashCount]bool
-	// loadedSum keeps the compiler from removing the loads of indexRecords.
-	loadedSum byte
 }
 
 // newDelta returns a delta with one reference.
@@ -199,31 +200,39 @@ func (d *delta) appendRecord(r record) (position uint32) {
 	copy(data[recordHeaderBytes:], r.key)
 	copy(data[recordHeaderBytes+len(r.key):], r.value)
 	keyHash := hashKey(r.key)
+	d.prefetchSlot(keyHash)
 	d.unindexed, d.unindexedHashes[keyHash%unindexedHashCount] = append(d.unindexed, uint64(keyHash)<<slotHashShift|uint64(position)), true
 	return position
 }
 
-// indexRecords first loads the slots and the records in them. The cache misses of those short loops overlap, while
-// those of successive insertions would follow each other.
+func (d *delta) getFirstSlot(keyHash uint32) *atomic.Uint64 {
+	slots := *d.slots.Load()
+	return &slots[keyHash&uint32(len(slots)-1)]
+}
+
+func (d *delta) prefetchSlot(keyHash uint32) { cpucache.Prefetch(d.getFirstSlot(keyHash)) }
+
+// prefetchKey loads the key of the record at position, if that is of an ordinary length.
+func (d *delta) prefetchKey(position uint32) {
+	data := d.getBytes(position)
+	cpucache.PrefetchBytes(data[:min(len(data), cpucache.LineBytes)])
+}
+
+// prefetchNewestRecord follows prefetchSlot.
+func (d *delta) prefetchNewestRecord(keyHash uint32) {
+	if content := d.getFirstSlot(keyHash).Load(); content != 0 && uint32(content>>slotHashShift) == keyHash {
+		d.prefetchKey(uint32(content))
+	}
+}
+
+// indexRecords makes the appended records visible to the writer's lookups.
 func (d *delta) indexRecords() {
 	if 2*(d.keyCount+len(d.unindexed)) >= len(*d.slots.Load()) {
 		d.resizeSlots(d.keyCount + len(d.unindexed))
 	}
-	slots := *d.slots.Load()
-	for contents := range slices.Chunk(d.unindexed, recordsPerPrefetch) {
-		var loaded [recordsPerPrefetch]uint64
-		for index, content := range contents {
-			loaded[index] = slots[content>>slotHashShift&uint64(len(slots)-1)].Load()
-		}
-		for index, content := range contents {
-			if (loaded[index]^content)>>slotHashShift == 0 && loaded[index] != 0 {
-				d.loadedSum += d.getBytes(uint32(loaded[index]))[recordHeaderBytes]
-			}
-		}
-		for _, content := range contents {
-			d.indexRecord(uint32(content), uint32(content>>slotHashShift))
-		}
-	}
+	visitWithLookahead(d.unindexed,
+		func(content uint64) { d.prefetchNewestRecord(uint32(content >> slotHashShift)) },
+		func(content uint64) { d.indexRecord(uint32(content), uint32(content>>slotHashShift)) })
 	d.unindexed = d.unindexed[:0]
 }
 
@@ -284,10 +293,23 @@ func (d *delta) sortWrites() (copyWrites func(Writer)) {
 				writer.DeleteRange(deleted.lower, deleted.upper)
 			}
 		}
-		for _, key := range order {
+		visitWithLookahead(order, d.prefetchSortedKey, func(key sortedKey) {
 			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
 				r.copyTo(writer)
 			}
+		})
+	}
+}
+
+// visitWithLookahead passes each of elements to visit, and prefetchDistance elements earlier to prefetch. The cache
+// misses of successive elements then overlap.
+func visitWithLookahead[Element any](elements []Element, prefetch, visit func(Element)) {
+	for index := range len(elements) + prefetchDistance {
+		if index < len(elements) {
+			prefetch(elements[index])
+		}
+		if index >= prefetchDistance {
+			visit(elements[index-prefetchDistance])
 		}
 	}
 }

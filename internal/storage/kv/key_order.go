@@ -29,14 +29,18 @@ func compareWords(a, b sortedKey) int {
 	return int(a.wordLength) - int(b.wordLength)
 }
 
+func (d *delta) prefetchSortedKey(key sortedKey) { d.prefetchKey(key.position) }
+
 // sortKeys sorts distinct keys that are equal before offset. It reads each key once for every word that it has to
 // compare, and not once for every comparison.
 func (d *delta) sortKeys(keys []sortedKey, offset int) {
-	for index := range keys {
+	index := 0
+	visitWithLookahead(keys, d.prefetchSortedKey, func(key sortedKey) {
 		var word [keyWordBytes]byte
-		keys[index].wordLength = uint32(copy(word[:], d.getKey(keys[index].position)[offset:]))
+		keys[index].wordLength = uint32(copy(word[:], d.getKey(key.position)[offset:]))
 		keys[index].word = binary.BigEndian.Uint64(word[:])
-	}
+		index++
+	})
 	slices.SortFunc(keys, compareWords)
 	for start, end := 0, 1; start < len(keys); start, end = end, end+1 {
 		for end < len(keys) && compareWords(keys[start], keys[end]) == 0 {

@@ -176,16 +176,37 @@ func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool
 
 // Prefetch implements Prefetcher, for the keys whose newest records are not in memory.
 func (s *WriteBehindStore) Prefetch(keys [][]byte) {
-	storedCount := 0
-	for index, key := range keys {
-		if _, source, _ := s.getBuffered(nil, key, hashKey(key)); source != nil {
-			source.release()
-		} else {
-			keys[index], keys[storedCount] = keys[storedCount], key
-			storedCount++
+	s.base.Prefetch(s.selectUnbufferedKeys(keys))
+}
+
+// selectUnbufferedKeys moves the keys that no delta determines to the start of keys, and returns them. Each of its
+// loops loads what the next one needs, so that the cache misses of all keys overlap.
+func (s *WriteBehindStore) selectUnbufferedKeys(keys [][]byte) [][]byte {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	keyHashes := make([]uint32, 0, 64)
+	for _, d := range [...]*delta{s.active, s.flushing} {
+		if d == nil {
+			break
 		}
+		keyHashes = keyHashes[:0]
+		for index, key := range keys {
+			keyHashes = append(keyHashes, hashKey(key))
+			d.prefetchSlot(keyHashes[index])
+		}
+		for _, keyHash := range keyHashes {
+			d.prefetchNewestRecord(keyHash)
+		}
+		unknownCount := 0
+		for index, key := range keys {
+			if _, isKnown := d.get(key, keyHashes[index], d.committedEnd.Load()); !isKnown {
+				keys[index], keys[unknownCount] = keys[unknownCount], key
+				unknownCount++
+			}
+		}
+		keys = keys[:unknownCount]
 	}
-	s.base.Prefetch(keys[:storedCount])
+	return keys
 }
 
 // getExcept skips searched, a delta that does not determine key.

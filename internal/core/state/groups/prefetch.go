@@ -93,7 +93,7 @@ func (t *Table) prefetchAssignments(g *group, assignments []*wire.ShardAssignmen
 	}
 	for _, w := range p.workers {
 		if w != nil {
-			p.KeepLoad(t.locks.PrefetchOwner(t.sessions.Get(w.session)))
+			t.locks.PrefetchOwner(t.sessions.Get(w.session))
 		}
 	}
 	p.loadShards()

@@ -56,7 +56,11 @@ func (c *encoder) appendEvent(data []byte, e *Event) []byte {
 // previous with the start of text.
 func appendText(data, previous, text []byte) []byte {
 	sharedLength := 0
-	for sharedLength < min(len(previous), len(text)) && previous[sharedLength] == text[sharedLength] {
+	maxLength := min(len(previous), len(text))
+	for sharedLength+8 <= maxLength && [8]byte(previous[sharedLength:]) == [8]byte(text[sharedLength:]) {
+		sharedLength += 8
+	}
+	for sharedLength < maxLength && previous[sharedLength] == text[sharedLength] {
 		sharedLength++
 	}
 	suffix := text[sharedLength:]

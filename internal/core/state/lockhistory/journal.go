@@ -3,6 +3,7 @@ package lockhistory
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/txn"
@@ -11,6 +12,9 @@ import (
 
 // journalRecordOverheadBytes is added to the size of each journal record, which bounds the number that Load reads.
 const journalRecordOverheadBytes = 64
+
+// eventsPerPrefetch tails fit into the CPU's first cache.
+const eventsPerPrefetch = 64
 
 // journalRecord describes a record of KindLockJournal. Its value is firstTurn, the events and a checksum.
 type journalRecord struct {
@@ -26,16 +30,26 @@ func countBucketTurns(journal *txn.LockJournal, bucket, turnCount uint64) uint64
 
 // FlushEntry ends an entry. It writes the entry's journal record, and performs the turns that are then due.
 func (t *Table) FlushEntry() {
-	if len(t.entryEvents.data) == 0 {
+	if len(t.pending) == 0 {
 		return
 	}
+	t.journalEvents.reset()
+	for events := range slices.Chunk(t.pending, eventsPerPrefetch) {
+		for index := range events {
+			t.tails.prefetch(events[index].bucket)
+		}
+		for index := range events {
+			t.journalEvents.appendEvent(&events[index].Event)
+			t.tails.appendEvent(events[index].bucket, &events[index].Event)
+		}
+	}
+	t.discardPending()
 	journal := &t.tx.Header.LockJournal
 	t.key = codec.BuildNumberKey(t.key, codec.KindLockJournal, journal.Tail)
-	t.value = append(codec.AppendNumbers(t.value[:0], journal.TurnCount), t.entryEvents.data...)
+	t.value = append(codec.AppendNumbers(t.value[:0], journal.TurnCount), t.journalEvents.data...)
 	t.value = t.tx.AppendRecordChecksum(t.key, t.value)
 	hash := t.tx.Writes.Replace(t.key, t.value, codec.AbsentRecord)
 	t.journal = append(t.journal, journalRecord{journal.TurnCount, hash})
-	t.entryEvents.reset()
 	journal.Tail++
 	journal.BytesSinceTurn += uint64(len(t.value)) + journalRecordOverheadBytes
 	for turnBytes := t.tx.Bounds.LockHistoryTurnBytes; journal.BytesSinceTurn >= turnBytes; {

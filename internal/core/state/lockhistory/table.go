@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -18,12 +19,19 @@ type Table struct {
 	tails tails
 	// journal describes the records from LockJournal.Head on.
 	journal []journalRecord
-	// entryEvents has the events of the current entry.
-	entryEvents eventRun
+	// pending has the events of the current entry, whose slices point into pendingText.
+	pending     []pendingEvent
+	pendingText []byte
 
 	// The remaining fields are scratch space.
-	key, value []byte
-	trimmer    trimmer
+	key, value    []byte
+	journalEvents eventRun
+	trimmer       trimmer
+}
+
+type pendingEvent struct {
+	Event
+	bucket uint64
 }
 
 // tails holds the events of each bucket since its last turn. Its slices are indexed by bucket, and are separate so that
@@ -41,6 +49,13 @@ func newTails(bucketCount uint64) tails {
 
 func (t *tails) appendEvent(bucket uint64, event *Event) {
 	t.data[bucket] = t.encoders[bucket].appendEvent(t.data[bucket], event)
+}
+
+// prefetch loads what appendEvent needs into the CPU's cache.
+func (t *tails) prefetch(bucket uint64) {
+	cpucache.PrefetchAll(&t.encoders[bucket])
+	unused := t.data[bucket][len(t.data[bucket]):]
+	cpucache.PrefetchBytes(unused[:min(cap(unused), cpucache.LineBytes/2)])
 }
 
 // maxRetainedTailBytes bounds the buffer that an empty tail keeps, which a busy lock may have enlarged.
@@ -78,9 +93,18 @@ func (t *Table) Append(event *Event) {
 		h.LockJournal.HashSeed = codec.MixHash(h.Checksum, uint64(event.TimeUnixUs))
 		t.tails = newTails(h.LockJournal.BucketCount)
 	}
-	t.entryEvents.appendEvent(event)
-	t.tails.appendEvent(selectBucket(&h.LockJournal, event.Path), event)
+	// FlushEntry appends the events to their tails, so that the cache misses overlap.
+	added := pendingEvent{*event, selectBucket(&h.LockJournal, event.Path)}
+	added.Path, added.SessionName = t.copyText(event.Path), t.copyText(event.SessionName)
+	t.pending = append(t.pending, added)
 }
+
+func (t *Table) copyText(text []byte) []byte {
+	t.pendingText = append(t.pendingText, text...)
+	return t.pendingText[len(t.pendingText)-len(text):]
+}
+
+func (t *Table) discardPending() { t.pending, t.pendingText = t.pending[:0], t.pendingText[:0] }
 
 // DropAll deletes the history of every lock.
 func (t *Table) DropAll() {
@@ -88,7 +112,7 @@ func (t *Table) DropAll() {
 	for len(t.journal) > 0 {
 		t.removeOldestJournalRecord()
 	}
-	t.entryEvents.reset()
+	t.discardPending()
 	t.tails, h.LockJournal = tails{}, txn.LockJournal{}
 	t.tx.Writes.DiscardNewestHistory(codec.KindLockHistory)
 	h.LockHistory = txn.LockHistory{Generation: h.LockHistory.Generation + 1}

@@ -84,7 +84,7 @@ func (l *Loader) IndexLocks() {
 func (l *Loader) LinkClaims() error {
 	linked := slab.None
 	for ownerIDs := range slices.Chunk(l.claimOwnerIDs, sessions.PrefetchCount) {
-		l.sessions.PrefetchIDs(ownerIDs, func(s *sessions.Session) uint64 { return uint64(s.ClaimCount) })
+		l.sessions.PrefetchIDs(ownerIDs, func(*sessions.Session) {})
 		for _, ownerID := range ownerIDs {
 			linked++
 			if err := l.linkClaim(linked, ownerID); err != nil {
@@ -94,7 +94,7 @@ func (l *Loader) LinkClaims() error {
 	}
 	l.claimByOwner = slab.BuildIndex(len(l.claimOwnerIDs), func(r slab.Reference) (uint32, bool) {
 		c := l.claims.Get(r)
-		return hashOwner(c.Lock, c.Session), true
+		return hashOwner(c.Lock, c.Session), c.lockLinks.Previous != slab.None
 	})
 	return nil
 }

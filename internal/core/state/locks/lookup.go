@@ -3,6 +3,7 @@ package locks
 import (
 	"iter"
 
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
@@ -85,25 +86,31 @@ func (t *Table) Prefetch(commands []*logwire.Command) {
 	}
 	references := p.FindReferences(&t.byPathHash)
 	for _, found := range references {
-		p.KeepLoad(uint64(t.get(found).waiterCount))
+		cpucache.PrefetchAll(t.get(found))
+	}
+	for _, found := range references {
+		cpucache.PrefetchBytes(t.GetPath(found))
+		if first := t.get(found).claims.First; first != slab.None {
+			cpucache.PrefetchAll(t.claims.Get(first))
+		}
 	}
 	for _, found := range references {
 		if first := t.get(found).claims.First; first != slab.None {
 			c := t.claims.Get(first)
-			p.KeepLoad(c.Sequencer + uint64(c.hash) + uint64(t.GetPath(found)[0]))
+			cpucache.Prefetch(t.sessions.Get(c.Session)) // A fence checks the lease of the holder.
+			if previous := c.sessionLinks.Previous; previous != slab.None {
+				cpucache.Prefetch(t.getSessionLinks(previous))
+			}
 		}
 	}
 }
 
-// PrefetchOwner loads what a new claim of owner and its history need into the CPU's cache, and returns a part of it.
-func (t *Table) PrefetchOwner(owner *sessions.Session) (loaded uint64) {
-	if name := t.sessions.GetName(owner); len(name) > 0 {
-		loaded = uint64(name[0])
-	}
+// PrefetchOwner loads what a new claim of owner and its history need into the CPU's cache.
+func (t *Table) PrefetchOwner(owner *sessions.Session) {
+	cpucache.PrefetchBytes(t.sessions.GetName(owner))
 	if owner.Claims.Last != slab.None {
-		loaded += uint64(t.getSessionLinks(owner.Claims.Last).Next)
+		cpucache.Prefetch(t.getSessionLinks(owner.Claims.Last))
 	}
-	return loaded
 }
 
 // getLockPath returns the path of the lock that request most likely needs, or "".

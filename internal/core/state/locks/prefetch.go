@@ -53,13 +53,15 @@ func (t *Table) prefetchLocks(locks []slab.Reference) {
 	for _, c := range claims {
 		owner := t.sessions.Get(c.Session)
 		p.KeepLoad(owner.ID + uint64(owner.ClaimCount) + uint64(t.text.GetFirstByte(c.value)))
-		p.KeepSlot(&t.claimByOwner, hashOwner(c.Lock, c.Session))
+		if c.lockLinks.Previous != slab.None {
+			p.KeepSlot(&t.claimByOwner, hashOwner(c.Lock, c.Session))
+		}
 	}
 	for _, r := range locks {
 		p.KeepSlot(&t.byPathHash, t.hashPath(r))
 	}
 	for _, c := range claims {
-		p.KeepLoad(t.PrefetchOwner(t.sessions.Get(c.Session)))
+		t.PrefetchOwner(t.sessions.Get(c.Session))
 	}
 	t.prefetchedClaims = claims
 	t.observer.PrefetchClaims(claims)

@@ -78,7 +78,7 @@ type Table struct {
 	claims     slab.Slab[Claim]
 	text       slab.Arena
 	byPathHash slab.Index
-	// claimByOwner is keyed by lock and session.
+	// claimByOwner is keyed by lock and session. It omits the first claim of each lock, which most locks have alone.
 	claimByOwner slab.Index
 	// sharedHolders is keyed by sequencer. An exclusive holder is the first claim of its lock.
 	sharedHolders map[uint64]slab.Reference
@@ -143,6 +143,12 @@ func (t *Table) FindClaim(lock, session slab.Reference) (slab.Reference, *Claim)
 	if lock == slab.None {
 		return slab.None, nil
 	}
+	switch claims := t.get(lock).claims; {
+	case claims.First != slab.None && t.claims.Get(claims.First).Session == session:
+		return claims.First, t.claims.Get(claims.First)
+	case claims.First == claims.Last:
+		return slab.None, nil
+	}
 	found := t.claimByOwner.Find(hashOwner(lock, session), func(r slab.Reference) bool {
 		c := t.claims.Get(r)
 		return c.Lock == lock && c.Session == session
@@ -177,13 +183,21 @@ func (t *Table) appendWaiter(c Claim, owner *sessions.Session) *Claim {
 	appended, record := t.claims.Allocate()
 	*record = c
 	t.linkWaiter(appended, owner)
-	t.indexClaim(appended)
+	if record.lockLinks.Previous != slab.None {
+		t.claimByOwner.Insert(hashOwner(c.Lock, c.Session), appended)
+	}
 	return record
 }
 
-func (t *Table) indexClaim(r slab.Reference) {
-	c := t.claims.Get(r)
-	t.claimByOwner.Insert(hashOwner(c.Lock, c.Session), r)
+// unindexClaim precedes the removal of the claim r from its lock.
+func (t *Table) unindexClaim(r slab.Reference) {
+	if links := t.getLockLinks(r); links.Previous == slab.None {
+		r = links.Next // It becomes the first claim.
+	}
+	if r != slab.None {
+		c := t.claims.Get(r)
+		t.claimByOwner.Remove(hashOwner(c.Lock, c.Session), r)
+	}
 }
 
 func (t *Table) linkWaiter(appended slab.Reference, owner *sessions.Session) {
@@ -232,10 +246,10 @@ func (t *Table) unlinkClaim(r slab.Reference, owner *sessions.Session) {
 	if l.firstWaiter == r {
 		l.firstWaiter = c.lockLinks.Next
 	}
+	t.unindexClaim(r)
 	l.claims.Remove(r, t.getLockLinks)
 	owner.Claims.Remove(r, t.getSessionLinks)
 	owner.ClaimCount--
-	t.claimByOwner.Remove(hashOwner(c.Lock, c.Session), r)
 	t.text.Release(c.value)
 	t.claims.Release(r)
 }

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/state/access"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
@@ -61,14 +62,12 @@ func (t *Table) ApplyRequest(request *wire.Request, caller *logwire.Caller) {
 	}
 }
 
-// PrefetchRequesters loads the sessions with ids, and their last results, into the CPU's cache.
-func (t *Table) PrefetchRequesters(ids []uint64) {
-	t.sessions.PrefetchIDs(ids, func(s *sessions.Session) uint64 {
-		if s.Results.Last == slab.None {
-			return 0
-		}
-		return t.slots.Get(s.Results.Last).number
-	})
+// PrefetchRequester loads the results that the next request of s replaces and follows into the CPU's cache.
+func (t *Table) PrefetchRequester(s *sessions.Session) {
+	if s.Results.Last != slab.None {
+		cpucache.Prefetch(t.slots.Get(s.Results.First))
+		cpucache.Prefetch(t.slots.Get(s.Results.Last))
+	}
 }
 
 // IsEmpty reports whether no result of a session remains in memory.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/access"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/core/state/txn"
@@ -110,15 +111,21 @@ func (t *Table) IterateAll() iter.Seq2[slab.Reference, *Session] {
 	}
 }
 
-// PrefetchIDs loads the sessions with ids into the CPU's cache, and calls load for them or, after a collision of
-// hashes, for others. load returns any of the fields that its caller will need.
-func (t *Table) PrefetchIDs(ids []uint64, load func(*Session) uint64) {
+// PrefetchIDs loads the sessions with ids into the CPU's cache. Unless prefetchMore is nil, it then calls that for them
+// or, after a collision of hashes, for others.
+func (t *Table) PrefetchIDs(ids []uint64, prefetchMore func(*Session)) {
 	for _, id := range ids {
 		t.prefetcher.AddHash(slab.HashKey(id))
 	}
-	for _, found := range t.prefetcher.FindReferences(&t.byID) {
-		s := t.Get(found)
-		t.prefetcher.KeepLoad(s.ID + load(s))
+	references := t.prefetcher.FindReferences(&t.byID)
+	for _, found := range references {
+		cpucache.Prefetch(t.Get(found))
+		if prefetchMore != nil {
+			cpucache.Prefetch(&t.Get(found).ResultCount) // It is in the second cache line.
+		}
+	}
+	for index := 0; index < len(references) && prefetchMore != nil; index++ {
+		prefetchMore(t.Get(references[index]))
 	}
 }
 

@@ -45,7 +45,15 @@ func (s *Slab[Record]) Allocate() (Reference, *Record) {
 
 // Get returns the record r, which must not be None.
 func (s *Slab[Record]) Get(r Reference) *Record {
-	return &s.pages[r/slabPageRecords][r%slabPageRecords]
+	return &requirePage(s.pages[r/slabPageRecords])[r%slabPageRecords]
+}
+
+// requirePage replaces the compiler's check for nil, which loads the first byte of the page: one more cache miss.
+func requirePage[Page any](page *Page) *Page {
+	if page == nil {
+		panic("page is nil")
+	}
+	return page
 }
 
 // Release zeroes the record and makes it available to Allocate.
@@ -138,7 +146,7 @@ func (a *Arena) Get(s Span) []byte {
 	if s.length == 0 {
 		return nil
 	}
-	return a.pages[s.firstUnit/arenaUnitsPerPage][s.firstUnit%arenaUnitsPerPage*arenaUnitBytes:][:s.length]
+	return requirePage(a.pages[s.firstUnit/arenaUnitsPerPage])[s.firstUnit%arenaUnitsPerPage*arenaUnitBytes:][:s.length]
 }
 
 // GetFirstByte returns 0 if s is empty.
