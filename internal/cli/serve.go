@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/base/logqueue"
+	"github.com/rookline/lockcell/internal/base/memory"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
@@ -43,7 +44,10 @@ func newServeCommand() *cobra.Command {
 			if err := settings.completeConfig(queueStandardError(command)); err != nil {
 				return err
 			}
-			slog.SetDefault(settings.config.Logger) // For libraries that use package log.
+			slog.SetDefault(settings.config.Logger)         // For libraries that use package log.
+			if settings.config.Role == server.RoleGateway { // A slow page fault in a voter could cause an election.
+				memory.RequestHugePages()
+			}
 			companions := companion.Start(settings.config.Logger)
 			defer companions.Close()
 			settings.config.CrashNotifier = companions

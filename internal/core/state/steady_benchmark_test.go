@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/rookline/lockcell/internal/base/memory"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -42,6 +43,7 @@ var (
 	steadyDuration    = flag.Duration("load-duration", 30*time.Second, "duration of the load")
 	roundInterval     = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
 	isSubscriber      = flag.Bool("subscriber", false, "use the write buffer of a subscriber")
+	usesHugePages     = flag.Bool("huge-pages", false, "use huge pages, as serve --role gateway does")
 	hasColdPageCache  = flag.Bool("cold-page-cache", false, "evict the state from the page cache before the load")
 	reusesLockPaths   = flag.Bool("reuse-lock-paths", true, "as the drill does; otherwise each job has a new lock")
 	steadyProfilePath = flag.String("load-profile", "", "file for a CPU profile of the load")
@@ -332,6 +334,9 @@ func evictFromPageCache(directory string) error {
 
 func runSteadyLoad(b *testing.B, size fleetSize) {
 	b.Helper()
+	if *usesHugePages {
+		memory.RequestHugePages()
+	}
 	load := newDispatchLoad(size)
 	path, appliedIndex := prepareDirectory(b, load)
 	rounds := writeRounds(b, load, appliedIndex+1)

@@ -1,6 +1,9 @@
 package datadir
 
-import "github.com/rookline/lockcell/internal/storage/kv"
+import (
+	"github.com/rookline/lockcell/internal/base/memory"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
 
 // FlushState makes every batch durable whose Commit returned before the call.
 func (d *Directory) FlushState() error { return d.state.Load().Flush() }
@@ -24,6 +27,6 @@ const (
 func (d *Directory) EnlargeWriteBuffer() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.flushThresholdBytes = int(min(readMemoryBytes()/flushThresholdMemoryDivisor, maxFlushThresholdBytes))
+	d.flushThresholdBytes = int(min(memory.ReadLimitBytes()/flushThresholdMemoryDivisor, maxFlushThresholdBytes))
 	d.state.Load().Buffered().RaiseFlushThreshold(d.flushThresholdBytes)
 }

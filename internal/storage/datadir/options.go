@@ -3,13 +3,11 @@ package datadir
 import (
 	"cmp"
 	"log/slog"
-	"runtime/debug"
-	"sync"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rookline/lockcell/internal/base/memory"
 	"github.com/rookline/lockcell/internal/storage/filestore"
 )
 
@@ -25,16 +23,6 @@ const (
 	indexCacheMemoryDivisor = 16
 	minIndexCacheBytes      = 128 << 20
 )
-
-// readMemoryBytes returns the least of the machine's memory, the limit of the process's cgroup and GOMEMLIMIT.
-var readMemoryBytes = sync.OnceValue(func() int64 {
-	machineBytes, _ := memlimit.FromSystem() // It is 0 after an error.
-	memoryBytes := min(int64(machineBytes), debug.SetMemoryLimit(-1))
-	if cgroupBytes, err := memlimit.FromCgroup(); err == nil {
-		return int64(min(uint64(memoryBytes), cgroupBytes))
-	}
-	return memoryBytes
-})
 
 // Options configures a Directory. A zero field selects its default.
 type Options struct {
@@ -57,7 +45,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, max(readMemoryBytes()/indexCacheMemoryDivisor, minIndexCacheBytes))
+	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, max(memory.ReadLimitBytes()/indexCacheMemoryDivisor, minIndexCacheBytes))
 	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)

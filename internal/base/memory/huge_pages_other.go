@@ -1,0 +1,6 @@
+//go:build !linux
+
+package memory
+
+// RequestHugePages has an effect only on Linux.
+func RequestHugePages() {}
