@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -23,6 +24,11 @@ const (
 	// These counts of connections are admitted for each socket loop between two rounds. Either takes a few milliseconds.
 	tlsAdmissionsPerLoopRound   = 4
 	plainAdmissionsPerLoopRound = 32
+	// maxUnusedTurnCount bounds the handshakes that can start at once after a series of refusals.
+	maxUnusedTurnCount = 32
+	// The reference load has up to 3,000 connections on each voter, which has 4 cores.
+	voterConnectionsPerCore = 1000
+	minVoterCoreCount       = 4
 )
 
 // handshakeLimiter bounds the share of an unlimited CPU that TLS handshakes take, which keeps the latency of requests low.
@@ -54,6 +60,8 @@ type admittingListener struct {
 	cancel context.CancelFunc
 	// handshakes is nil without TLS.
 	handshakes *rate.Limiter
+	// unusedTurns has an element for each recent connection that was refused before the work of its handshake.
+	unusedTurns chan struct{}
 	// servesHalfClosed is set for a protocol whose client may close its side before it has read the first response.
 	servesHalfClosed bool
 	admittedCount    int
@@ -61,7 +69,8 @@ type admittingListener struct {
 
 func (s *Service) newAdmittingListener(listener net.Listener) *admittingListener {
 	ctx, cancel := context.WithCancel(s.ctx)
-	return &admittingListener{Listener: listener, service: s, ctx: ctx, cancel: cancel}
+	unusedTurns := make(chan struct{}, maxUnusedTurnCount)
+	return &admittingListener{Listener: listener, service: s, ctx: ctx, cancel: cancel, unusedTurns: unusedTurns}
 }
 
 func (l *admittingListener) Close() error {
@@ -107,7 +116,44 @@ func (l *admittingListener) waitForTurn() error {
 	if l.handshakes == nil {
 		return nil
 	}
-	return l.handshakes.Wait(l.ctx)
+	select {
+	case <-l.unusedTurns:
+		return nil
+	default:
+		return l.handshakes.Wait(l.ctx)
+	}
+}
+
+// admitHandshake refuses an optional connection before its key exchange, unless the member serves and has room. An
+// outage of the cell, or of all gateway-only members, thus costs no handshakes however long the clients dial.
+func (l *admittingListener) admitHandshake(isOptional bool) bool {
+	s := l.service
+	hello := s.GetHello()
+	switch {
+	case !isOptional:
+		return true
+	case !hello.GetStatus().GetServing():
+	case s.socketCount.Load() > int64(s.config.MaxConnections):
+		s.recordRefusal()
+	case s.isVoterFull(hello):
+		s.refusedConnectionCount.Add(1)
+	default:
+		return true
+	}
+	select {
+	case l.unusedTurns <- struct{}{}:
+	default:
+	}
+	return false
+}
+
+// isVoterFull reports whether the member that sends hello is a voter that must leave further clients to the
+// gateway-only members. Without any of those, only Config.MaxConnections applies.
+func (s *Service) isVoterFull(hello *wire.ServerHello) bool {
+	directory := hello.GetMemberDirectory()
+	self := directory.FindMember(hello.GetStatus().GetName())
+	return s.socketCount.Load() > int64(s.config.MaxVoterConnections) && self != nil && !self.GatewayOnly &&
+		slices.ContainsFunc(directory.Members, (*wire.MemberAddresses).GetGatewayOnly)
 }
 
 func (l *admittingListener) getAdmissionsPerRound() int {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/descriptors"
@@ -24,6 +25,9 @@ type Config struct {
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
 	// limit allows, which is also the default.
 	MaxConnections int
+	// MaxVoterConnections limits a voter while the cell has gateway-only members. It does not apply to an operator, and
+	// thus to no client without TLS. The default depends on the number of cores.
+	MaxVoterConnections int
 	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration
 
@@ -62,5 +66,7 @@ func (c *Config) applyDefaults() {
 		c.Logger.Warn("connection limit lowered to fit the descriptor limit", "configured", c.MaxConnections, "effective", supported)
 	}
 	c.MaxConnections = min(cmp.Or(c.MaxConnections, supported), supported)
+	coreCount := max(runtime.GOMAXPROCS(0), minVoterCoreCount)
+	c.MaxVoterConnections = cmp.Or(c.MaxVoterConnections, coreCount*voterConnectionsPerCore)
 	c.Limits, c.IdleTimeout = c.WithDefaults(), cmp.Or(c.IdleTimeout, time.Minute)
 }

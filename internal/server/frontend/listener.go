@@ -30,6 +30,7 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 	admitting := s.newAdmittingListener(listener)
 	if credentials != nil {
 		tlsConfig, admitting.handshakes = credentials.GatewayConfig(), s.handshakes.starts
+		pki.AdmitHandshakes(tlsConfig, admitting.admitHandshake)
 	}
 	for {
 		socket, err := s.acceptCounted(admitting)

@@ -67,7 +67,7 @@ func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pk
 		}})
 		return true
 	}
-	if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, pki.ErrOptionalDialRefused) && s.ctx.Err() == nil {
 		s.failedHandshakeCount.Add(1)
 		s.logWarning("client TLS handshake failed", "remote_address", accepted.RemoteAddr().String(), "error", err)
 	}
@@ -91,11 +91,24 @@ func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 	case isOverLimit:
 		s.recordRefusal()
 		rejectHello(socket, s.newConnectionLimitError())
+	case c.client.Caller != nil && !c.client.Caller.GetOperator() && s.isVoterFull(s.GetHello()):
+		s.referClient(socket)
 	default:
 		c.hello = s.getSnapshot().hello
 		return framing.Write(socket, c.hello.SelectUsable(c.client.Caller.GetOperator())) == nil
 	}
 	return false
+}
+
+// referClient refuses a client, but tells it of the gateway-only members. A new client knows only the voters.
+func (s *Service) referClient(socket net.Conn) {
+	s.refusedConnectionCount.Add(1)
+	hello := s.GetHello()
+	reason := wire.NewError(wire.Code_OVERLOADED,
+		"a voter admits %d connections while the cell has gateway-only members", s.config.MaxVoterConnections)
+	_ = framing.Write(socket, &wire.ServerHello{ // The client may have disconnected.
+		ProtocolVersion: wire.ProtocolVersion, Error: reason, Status: hello.Status, MemberDirectory: hello.MemberDirectory,
+	})
 }
 
 func rejectHello(socket net.Conn, reason *wire.Error) {

@@ -1,0 +1,60 @@
+package frontend
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
+)
+
+func (g *testGateway) setMembers(members ...*wire.MemberAddresses) {
+	directory := &wire.MemberDirectory{Members: members}
+	directory.SetChecksum()
+	g.runOnLoop(func(core *gateway.Gateway) { core.SetDirectory(directory) })
+}
+
+func TestFullVoterRefersClientsToTheGatewaysAndAdmitsOperators(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	g := startGateway(t, Config{MaxVoterConnections: 1}, authority.Load("r1", pki.RoleReplica))
+	g.setStatus(&wire.GatewayStatus{Name: "r1", Serving: true})
+	worker, operator := authority.Load("worker", pki.RoleClient), authority.Load("root", pki.RoleOperator)
+	voter, gatewayOnly := &wire.MemberAddresses{Name: "r1"}, &wire.MemberAddresses{Name: "g1", GatewayOnly: true}
+	g.setMembers(voter)
+	connect(t, g.address, worker)
+	connect(t, g.address, worker) // The cell has no gateway-only member yet.
+
+	g.setMembers(voter, gatewayOnly)
+	_, hello, err := dialGateway(t, g.address, worker.ClientConfig())
+	require.NoError(t, err)
+	require.Equal(t, wire.Code_OVERLOADED, hello.GetError().GetCode())
+	require.Equal(t, "r1", hello.GetStatus().GetName())
+	require.NotNil(t, hello.GetMemberDirectory().FindMember("g1"))
+	_, _, err = dialGateway(t, g.address, worker.OptionalClientConfig())
+	require.True(t, pki.IsOptionalDialRefusal(err), "%v", err)
+	require.EqualValues(t, 2, g.service.Statistics().RefusedConnections)
+	require.Nil(t, operator.OptionalClientConfig())
+	require.Nil(t, connect(t, g.address, operator).call(newPut("/file", nil)).Error)
+
+	g.setMembers(&wire.MemberAddresses{Name: "r1", GatewayOnly: true}, gatewayOnly)
+	connect(t, g.address, worker) // The limit is only for voters.
+}
+
+func TestMemberWithoutAPrimaryRefusesOnlyOptionalConnections(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	g := startGateway(t, Config{}, authority.Load("r1", pki.RoleReplica))
+	worker := authority.Load("worker", pki.RoleClient)
+	_, hello, err := dialGateway(t, g.address, worker.OptionalClientConfig())
+	require.NoError(t, err)
+	require.Nil(t, hello.Error)
+
+	g.setStatus(&wire.GatewayStatus{})
+	_, _, err = dialGateway(t, g.address, worker.OptionalClientConfig())
+	require.True(t, pki.IsOptionalDialRefusal(err), "%v", err)
+	require.False(t, pki.IsCredentialError(err))
+	connect(t, g.address, worker)
+	require.Zero(t, g.service.Statistics().FailedHandshakes)
+}
