@@ -141,7 +141,9 @@ linters:
         linters: [lll, gocritic]
         text: '^(The line is|initClause:|ruleguard: effect in a condition)'
         path: '^(client|client/internal/driver|deploy)/[^/]+$'
-      - {<<: *exempt-package, path: '^internal/(cli|clientcore|server)/[^/]+$'}
+      - {<<: *exempt-package, path: '^internal/(cli|server)/[^/]+$'}
+      - <<: *exempt-package
+        path: '^internal/clientcore/((call|connection|leases|observer|open_read|queues|silence|timing)|.+_test)\.go$'
       - {<<: *exempt-package, path: '^internal/cli/(filetree|mirrordirectory|supervisor)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/core/(consensus|gateway|node|planner|raftadapter)/[^/]+$'}
       - {<<: *exempt-package, path: '^internal/core/(replica|router)/[^/]+$'}

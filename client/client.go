@@ -6,12 +6,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"maps"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +42,10 @@ type Config struct {
 	Insecure bool
 	// Name is the default name of the client's sessions, which operators see beside its locks.
 	Name string
+	// Zone is the zone of the client's machine, as the members have it in "serve --zone". The client prefers the members
+	// of that zone, and keeps its standby connection in another one. Without it, the client prefers the members with a
+	// much shorter round trip than the others. The default is the environment variable LOCKCELL_ZONE.
+	Zone string
 	// FailFast makes New fail once every endpoint has failed, instead of retrying until its context ends.
 	FailFast bool
 	// DisableHedging sends a request again only after its connection closed or its gateway returned an
@@ -123,15 +130,20 @@ func newPoolConfig(config Config) (driver.Config, error) {
 		DisableHedging:   config.DisableHedging,
 		DisableDiscovery: config.DisableDiscovery || config.PinnedEndpoint != "",
 		UsesTLS:          config.Credentials != nil,
+		Zone:             cmp.Or(config.Zone, strings.TrimSpace(os.Getenv("LOCKCELL_ZONE"))),
 	}}
 	if config.PinnedEndpoint != "" {
 		poolConfig.Endpoints, poolConfig.DisableProbes = []string{config.PinnedEndpoint}, true
 	}
 	if config.Credentials != nil {
-		poolConfig.TLS, poolConfig.GetReloadProblem = config.Credentials.config, config.Credentials.source.GetReloadProblem
+		poolConfig.TLS, poolConfig.OptionalTLS = config.Credentials.config, config.Credentials.optionalConfig
+		poolConfig.GetReloadProblem = config.Credentials.source.GetReloadProblem
 	}
 	if len(poolConfig.Endpoints) == 0 {
 		return poolConfig, newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT, "Config.Endpoints is empty"))
+	}
+	if invalid := wire.ValidateName("zone", poolConfig.Zone); invalid != nil {
+		return poolConfig, newRejection(invalid)
 	}
 	for _, address := range poolConfig.Endpoints {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {

@@ -85,7 +85,10 @@ func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 			events := f.recorder.Events()
 			require.Len(t, events.Sends, 2)
 			require.Equal(t, active, events.Sends[1].Replica)
-			require.Greater(t, events.Sends[1].At, events.Connections[len(events.Connections)-1].At, "the watch moves after a delay")
+			activations := slices.DeleteFunc(slices.Clone(events.Connections), func(event client.ConnectionEvent) bool {
+				return event.Kind != client.ConnectionActivated
+			})
+			require.Greater(t, events.Sends[1].At, activations[len(activations)-1].At, "the watch moves after a delay")
 			f.putFile("/a", "")
 			require.NoError(t, <-result)
 		})
@@ -274,7 +277,7 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 	}
 }
 
-func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
+func TestOutageCostsOneHandshake(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		setServing := func(isServing bool) {
@@ -288,7 +291,7 @@ func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
 		opened := slices.DeleteFunc(slices.Clone(f.recorder.Events().Connections), func(event client.ConnectionEvent) bool {
 			return event.Kind != client.ConnectionOpened
 		})
-		require.Len(t, opened, len(f.cell.Endpoints))
+		require.Len(t, opened, 3, "the active connection, the standby and the rest of a majority")
 		_, standbys := f.recorder.GetConnections()
 		require.Len(t, standbys, 1)
 	})

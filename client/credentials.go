@@ -8,8 +8,8 @@ import (
 
 // Credentials are the TLS files of a client. Any number of clients may share them.
 type Credentials struct {
-	config *tls.Config
-	source *pki.Credentials
+	config, optionalConfig *tls.Config
+	source                 *pki.Credentials
 }
 
 // LoadCredentials reads three PEM files: the trusted CAs, the client's certificate and its key. New
@@ -20,5 +20,7 @@ func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{config: credentials.ClientConfig(), source: credentials}, nil
+	return &Credentials{
+		config: credentials.ClientConfig(), optionalConfig: credentials.OptionalClientConfig(), source: credentials,
+	}, nil
 }

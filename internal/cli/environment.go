@@ -15,7 +15,9 @@ import (
 // is listed here, and no variable may have two meanings. Every flag of "serve" has one, except oneTimeFlagNames.
 var (
 	// commonVariableFlags have the same meaning in every command that has them.
-	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json", "dry-run"}
+	commonVariableFlags = []string{
+		"endpoints", "zone", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json", "dry-run",
+	}
 
 	variableFlagsByCommand = map[string][]string{
 		"put":            {"lock", "sequencer", "request-id", "if-revision", "if-absent", "if-exists"},

@@ -47,6 +47,7 @@ func newClientCommand(command *cobra.Command, run func(i *invocation, arguments 
 	flags := command.Flags()
 	flags.StringSliceVar(&i.config.Endpoints, "endpoints", nil,
 		"client `addresses` of the replicas, as HOST:PORT,... (default: those of 'lockcell dev')")
+	flags.StringVar(&i.config.Zone, "zone", "", "`name` of this machine's zone, whose members the client prefers")
 	i.tls.register(flags)
 	flags.BoolVar(&i.config.Insecure, "insecure", os.Getenv(insecureClientVariable) == "true",
 		"without TLS, also use replicas that another user of this machine runs")

@@ -21,7 +21,8 @@ const (
 var errCellUnverified = errors.New("the replica has joined a cell that the client has not verified")
 
 // survey precedes the adoption of a cell, at the start and after a restore: the pool asks its endpoints for their
-// cell IDs, and adopts a cell only if none contradicts it. Otherwise the first answer would decide which cell gets the writes.
+// cell IDs, and adopts a cell only if none contradicts it. Otherwise the first answer would decide which cell gets the
+// writes.
 type survey struct {
 	// candidates have a heldHello, and are in the order of its arrival. No survey is in progress without one.
 	candidates []*endpoint
@@ -31,12 +32,13 @@ type survey struct {
 	conflict *wire.Error
 }
 
-// checkCell returns an error if the gateway at target, which sent hello, belongs to a cell that the pool must not even consider.
-// It considers only a successor of the current cell, and only while no gateway of that is usable.
+// checkCell returns an error if the gateway at target, which sent hello, belongs to a cell that the pool must not even
+// consider. It considers only a successor of the current cell, and only while no gateway of that is usable.
 func (p *Pool) checkCell(target *endpoint, hello *wire.ServerHello, now time.Duration) error {
 	status := hello.GetStatus()
 	cellID := status.GetCellId()
-	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
+	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() &&
+		p.countConnectionsBefore(rankStalled, now) == 0
 	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
 		return nil
 	}
@@ -47,8 +49,8 @@ func (p *Pool) isOtherCell(status *wire.GatewayStatus) bool {
 	return status.GetCellId() != 0 && status.GetCellId() != p.cellID
 }
 
-// checkStatusChange returns an error if c, whose gateway now has status, must be closed. The next dial then starts a survey.
-// A cell that the pool initializes itself needs none.
+// checkStatusChange returns an error if c, whose gateway now has status, must be closed. The next dial then starts a
+// survey. A cell that the pool initializes itself needs none.
 func (p *Pool) checkStatusChange(c *connection, status *wire.GatewayStatus) error {
 	if p.cellID == 0 && (len(p.config.Endpoints) == 1 || c.isInitializingCell()) {
 		p.cellID = status.GetCellId()
@@ -60,8 +62,8 @@ func (p *Pool) checkStatusChange(c *connection, status *wire.GatewayStatus) erro
 	return nil
 }
 
-// mustAwaitCell reports whether request must wait until the gateway of c belongs to a cell. The gateway would hold it, and
-// pass it to whichever cell it joins.
+// mustAwaitCell reports whether request must wait until the gateway of c belongs to a cell. The gateway would hold
+// it, and pass it to whichever cell it joins.
 func (c *connection) mustAwaitCell(request *wire.Request) bool {
 	if c.status.GetCellId() != 0 || c.status.GetServing() {
 		return false
@@ -86,9 +88,17 @@ func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Dur
 	}
 	target.heldHello = &wire.ServerHello{
 		Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory,
-		ReportsTiming: hello.ReportsTiming,
+		ReportsTiming: hello.ReportsTiming, Error: hello.Error,
+	}
+	if hello.Error != nil {
+		p.closeHeldSocket(target)
 	}
 	p.survey.candidates, p.maintainAt = append(p.survey.candidates, target), now
+}
+
+func (p *Pool) closeHeldSocket(candidate *endpoint) {
+	candidate.isHeldSocketClosed = true
+	p.config.Host.Close(candidate.index)
 }
 
 // updateHeldHello applies a frame that the gateway has pushed during the survey.
@@ -107,17 +117,19 @@ func (e *endpoint) updateHeldHello(response *wire.Response) {
 func (p *Pool) takeHeldHello(candidate *endpoint) *wire.ServerHello {
 	hello := candidate.heldHello
 	candidate.heldHello = nil
-	p.survey.candidates = slices.DeleteFunc(p.survey.candidates, func(other *endpoint) bool { return other == candidate })
+	p.survey.candidates = slices.DeleteFunc(p.survey.candidates, func(e *endpoint) bool { return e == candidate })
 	return hello
 }
 
 func (p *Pool) rejectCandidate(candidate *endpoint, cause error, now time.Duration) {
 	p.takeHeldHello(candidate)
+	candidate.isHeldSocketClosed = false
 	p.config.Host.Close(candidate.index)
 	p.failDial(candidate, cause, now)
 }
 
-// advanceSurvey ends the survey if it has a result, and otherwise dials the remaining endpoints. It returns when to check again.
+// advanceSurvey ends the survey if it has a result, and otherwise dials the remaining endpoints. It returns when to
+// check again.
 func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 	if len(p.survey.candidates) == 0 {
 		return Never
@@ -131,29 +143,59 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 		p.reportConflict(conflict, now)
 		return Never
 	}
-	deadline := now
-	for _, index := range p.config.Random.Perm(len(p.slots)) {
-		target := p.slots[index]
-		timeout := p.getSurveyTimeout(target, first.heldHello)
-		if timeout > 0 && !slices.Contains(p.survey.asked, target) {
-			p.survey.asked = append(p.survey.asked, target)
-			if target.isIdle() {
-				p.startDial(target, now)
-			}
-		}
-		if target.isDialing && target.heldHello == nil {
-			deadline = max(deadline, target.dialedAt+timeout)
-		}
-	}
-	if now < deadline {
-		return deadline
+	if wakeTime := p.askEndpoints(first.heldHello, now); wakeTime != Never {
+		return wakeTime
 	}
 	p.adoptCell(first.heldHello.Status.CellId, now)
 	return Never
 }
 
-// getSurveyTimeout returns how long the adoption of the cell of hello waits for target, or 0 if target need not be asked.
-// Under TLS only a holder of the cell's certificates can answer at a member's address, so a fleet saves those handshakes.
+// askEndpoints dials the endpoints that must confirm the cell of hello, as far as sockets are free. It returns the
+// earliest timeout of those dials, or Never if the survey awaits none.
+func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Duration {
+	getDeadline := func(e *endpoint) time.Duration {
+		if deadline := e.dialedAt + p.getSurveyTimeout(e, hello); e.isDialing && e.heldHello == nil && now < deadline {
+			return deadline
+		}
+		return Never
+	}
+	var unasked []*endpoint
+	for _, index := range p.config.Random.Perm(len(p.slots)) {
+		switch e := p.slots[index]; {
+		case p.getSurveyTimeout(e, hello) == 0 || slices.Contains(p.survey.asked, e):
+		case !e.isIdle() || (p.cellID == 0 && e.wasAbandoned && now < e.dialedAt+minSilenceTimeout):
+			p.survey.asked = append(p.survey.asked, e)
+		default:
+			unasked = append(unasked, e)
+		}
+	}
+	for _, target := range unasked {
+		if p.countSockets() == maxSocketCount {
+			index := slices.IndexFunc(p.slots, func(e *endpoint) bool {
+				return e.hasSocket() && e != p.survey.candidates[0] && getDeadline(e) == Never
+			})
+			switch {
+			case index < 0:
+				continue
+			case p.slots[index].heldHello != nil:
+				p.closeHeldSocket(p.slots[index])
+			default:
+				p.abandonSocket(p.slots[index], now)
+			}
+		}
+		p.survey.asked = append(p.survey.asked, target)
+		p.startDial(target, false, now)
+	}
+	wakeTime := Never
+	for _, e := range p.slots {
+		wakeTime = min(wakeTime, getDeadline(e))
+	}
+	return wakeTime
+}
+
+// getSurveyTimeout returns how long the adoption of the cell of hello waits for target, or 0 if target need not be
+// asked. Under TLS only a holder of the cell's certificates can answer at a member's address, so a fleet saves those
+// handshakes.
 func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.Duration {
 	isMember := slices.ContainsFunc(hello.MemberDirectory.GetMembers(), func(member *wire.MemberAddresses) bool {
 		return member.ClientAddress == target.address
@@ -161,7 +203,7 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 	switch {
 	case !target.isSurveyed():
 		return 0
-	case !isMember || !hello.Status.Serving:
+	case !isMember || !hello.Status.Serving || target.isLearned:
 		return surveyTimeout
 	case p.config.UsesTLS:
 		return 0
@@ -171,9 +213,9 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 }
 
 // isSurveyed reports whether e is a configured endpoint or a voter. A gateway-only member can outlive its cell.
-func (e *endpoint) isSurveyed() bool { return !e.isLearned || (e.isListed && e.gatewayScore == 0) }
+func (e *endpoint) isSurveyed() bool { return !e.isLearned || (e.isListed && !e.isGatewayOnly) }
 
-// getCellID returns the cell ID that the gateway at e reports, or 0 without an open socket.
+// getCellID returns the cell ID that the gateway at e reports, or 0 if it is unknown.
 func (e *endpoint) getCellID() uint64 {
 	if e.connection != nil {
 		return e.connection.status.GetCellId()
@@ -206,7 +248,7 @@ func (p *Pool) rejectCandidates(cause error, now time.Duration) {
 	}
 }
 
-// adoptCell ends the survey in favor of cellID. The pool forgets everything that it has learned from an earlier cell.
+// adoptCell ends the survey in favor of cellID. The pool forgets what it has learned from an earlier cell.
 func (p *Pool) adoptCell(cellID uint64, now time.Duration) {
 	if p.cellID != 0 {
 		p.failCalls(ErrCellReplaced, nil)
@@ -221,13 +263,9 @@ func (p *Pool) adoptCell(cellID uint64, now time.Duration) {
 	p.forgetDirectory(now)
 	for len(p.survey.candidates) > 0 {
 		candidate := p.survey.candidates[0]
-		hello := p.takeHeldHello(candidate)
-		if p.countConnectionsBefore(rankStalled, now) < targetConnectionCount {
-			p.addConnection(candidate, hello, now)
-			continue
+		if p.countConnectionsBefore(rankStalled, now) >= targetConnectionCount {
+			p.closeHeldSocket(candidate)
 		}
-		p.config.Host.Close(candidate.index)
-		p.finishDial(candidate, nil, now)
-		p.learnFromHello(candidate, hello, now)
+		p.acceptHello(candidate, p.takeHeldHello(candidate), now)
 	}
 }

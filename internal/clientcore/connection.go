@@ -13,7 +13,7 @@ type rank uint8
 
 const (
 	rankPreferred rank = iota
-	// rankAvoided is the primary, or a gateway that is about to stop.
+	// rankAvoided is a gateway that is about to stop.
 	rankAvoided
 	rankRelaying
 	rankStale
@@ -71,8 +71,6 @@ type connection struct {
 	stalledUntil time.Duration
 	// readsLeaveAt is when the open reads move, or 0 while they have no reason to.
 	readsLeaveAt time.Duration
-	// redialAt is 0 unless redialLoadBalancer is going to close the connection.
-	redialAt time.Duration
 	// mayHedgeAll is set if the budget allowed a hedge when the connection became silent or stopped serving.
 	mayHedgeAll bool
 }
@@ -89,7 +87,7 @@ func (c *connection) getRank(now time.Duration) rank {
 		return rankStale
 	case c.status.GetRelaying():
 		return rankRelaying
-	case c.status.GetIsPrimary() || c.status.GetDraining():
+	case c.status.GetDraining():
 		return rankAvoided
 	default:
 		return rankPreferred

@@ -1,67 +1,62 @@
 package clientcore
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
-
-	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// dialDelay is the unit of the delays before dials. They keep the handshakes of thousands of clients out of
-// the failover that caused them, and spread them.
-const dialDelay = time.Second
+const (
+	// maxSocketCount bounds the connections and dials of a pool together.
+	maxSocketCount = targetConnectionCount + 1
+	// dialDelay is the unit of the delays before dials. They keep the handshakes of thousands of clients out of
+	// the failover that caused them, and spread them.
+	dialDelay = time.Second
+	// extraConnectionRetention is the mean time for which a third connection stays open after a fault. An overloaded
+	// cell fails and recovers repeatedly, and must not pay for handshakes each time.
+	extraConnectionRetention = 20 * time.Second
+	// busyRetention is how long gateways count as busy after dialSchedule.recoveredAt.
+	busyRetention = time.Minute
+)
 
-// endpoint is one configured or learned address, with at most one connection or dial.
-type endpoint struct {
-	index      int
-	address    string
-	connection *connection
-	isDialing  bool
-	dialedAt   time.Duration
-	// dialError is the result of the last dial.
-	dialError error
-	// wasRefused says that a gateway has processed that dial and refused it.
-	wasRefused bool
-	// failureCount counts the recent failed dials and lost connections. The next dial waits until retryAt.
-	failureCount int
-	retryAt      time.Duration
-	// delay is the longest recent wait for a probe or a handshake.
-	delay time.Duration
-	// heldHello is not nil while the dial has an open socket and waits for the survey.
-	heldHello *wire.ServerHello
-	memberInfo
-	endpointPlacement
-}
+var errNotServing = errors.New("the replica serves no requests, and the client needs the socket to dial another")
 
-func (e *endpoint) isIdle() bool { return e.connection == nil && !e.isDialing }
+// dialNeed is the reason for a dial, from the least to the most urgent.
+type dialNeed uint8
 
-func (e *endpoint) recordDelay(delay time.Duration) { e.delay = max(e.delay/2, delay) }
+const (
+	// needPlacement means that two connections work. Only a dial of a better endpoint is useful.
+	needPlacement dialNeed = iota
+	// needStandby means that fewer than two connections work, or that all gateways lag or are about to stop.
+	needStandby
+	// needService means that no connection can serve calls. Such a dial is urgent.
+	needService
+)
 
-func (p *Pool) recordFailure(e *endpoint, now time.Duration) {
-	if now > e.retryAt+2*dialRefillTime {
-		e.failureCount = 0
-	}
-	e.failureCount++
-	e.retryAt = p.getRetryTime(e.failureCount, now)
-	e.eligibleAt = max(e.eligibleAt, now+p.addPhase(returnDelay))
-}
-
-// dialSchedule decides when the pool dials. A dial is urgent if no connection can serve calls. Any other only
-// adds a standby or reaches a better gateway.
+// dialSchedule decides when the pool dials. journal/dial-scheduler.md has the scenario behind each rule.
 type dialSchedule struct {
-	budget   dialBudget
-	isUrgent bool
+	budget dialBudget
+	need   dialNeed
 	// isOutage is set once an urgent need has emptied the budget or outlasted the silence timeout.
 	isOutage bool
-	// dueAt is when the need for a connection has lasted long enough for a dial, or 0 without a need.
+	// dueAt is when the need has lasted long enough for a dial, or 0 without a target.
 	dueAt time.Duration
-	// dialedAt is the start of the latest dial, which was of lastTarget. pendingCount counts the dials in progress.
-	dialedAt                 time.Duration
-	lastTarget               *endpoint
-	pendingCount             int
-	rebalanceAt, retainUntil time.Duration
+	// attemptCount counts the dials since the need began or a dial succeeded.
+	attemptCount int
+	// gatewayAttemptCount counts the dials of gateway-only members since one succeeded.
+	gatewayAttemptCount int
+	// dialedAt is the start of the latest dial, which was of lastTarget. groupDialNumbers orders the latest dials of
+	// the groups.
+	dialedAt         time.Duration
+	lastTarget       *endpoint
+	groupDialNumbers [groupCount]int
 	// Before overloadedUntil, the gateways are known to be slow rather than failed.
 	overloadedUntil time.Duration
+	// recoveredAt is when an urgent need last ended whose connections had stayed open, or 0.
+	recoveredAt time.Duration
+	// A third connection stays open until retainUntil.
+	retainUntil time.Duration
 	// lostCount is how many connections are still missing since the last loss.
 	lostCount int
 	// callInterval is the smoothed time between two calls, the last of which began at calledAt.
@@ -73,185 +68,283 @@ func (s *dialSchedule) recordCall(now time.Duration) {
 	s.calledAt = now
 }
 
-// recordOverload also restarts the retention of extra connections, whose gateways look healthy only while they are idle.
 func (p *Pool) recordOverload(now time.Duration) {
-	p.dials.overloadedUntil, p.dials.retainUntil = now+p.scaleToLease(minSilenceTimeout), 0
+	p.dials.overloadedUntil = now + p.scaleToLease(minSilenceTimeout)
 }
 
-// getDialDelay returns the mean time for which the current need for a connection must last before a dial, or Never.
-func (p *Pool) getDialDelay(now time.Duration) time.Duration {
-	switch {
-	case p.active == nil:
-		return 0
-	case p.active.getRank(now) > rankStalled:
-		return p.scaleToLease(dialDelay / 4)
-	case p.active.getRank(now) == rankStalled:
-		return p.scaleToLease(dialDelay)
-	}
-	hasStandby := p.countConnectionsBefore(rankSilent, now) >= targetConnectionCount
-	if hasStandby && p.connections[0].getRank(now) == rankPreferred && !p.isHomeMissing() {
-		return Never
-	}
-	meanDelay := dialDelay
-	if p.isReconnecting() {
-		meanDelay *= 2
-	}
-	// The rate of handshakes is thus in proportion to the cell's request rate, and not to its number of clients.
-	return max(meanDelay, 2*p.dials.callInterval)
-}
-
-// isReconnecting reports whether the next connection replaces a lost or silent one.
-func (p *Pool) isReconnecting() bool {
-	return p.dials.lostCount > 0 || slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isSilent })
-}
-
-func (p *Pool) isHomeMissing() bool { return p.home != nil && p.home.isIdle() }
+// IsDialOptional reports whether the pool has a use for the dial of the endpoint at index only if the member serves
+// and has room. Another member should refuse it before the TLS handshake. Host.Dial may call it.
+func (p *Pool) IsDialOptional(index int) bool { return p.slots[index].isDialOptional }
 
 // maybeDial starts a dial if one is due, and returns when to check again.
 func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	s := &p.dials
-	p.updateUrgency(now)
-	meanDelay := p.getDialDelay(now)
-	if meanDelay == Never || len(p.survey.candidates) > 0 || (p.placement.isDialExpected && !s.isUrgent) {
-		s.dueAt = 0
+	if len(p.survey.candidates) > 0 {
 		return Never
 	}
-	if dueAt := now + p.addPhase(meanDelay); s.dueAt == 0 || dueAt < s.dueAt {
+	p.updateNeed(now)
+	target, eligibleAt := p.selectDialTarget(now)
+	if target == nil {
+		s.dueAt = 0
+		return eligibleAt
+	}
+	if dueAt := now + p.getDialDelay(now); s.dueAt == 0 || dueAt < s.dueAt {
 		s.dueAt = dueAt
 	}
-	// A paused replica accepts connections and never answers, so a slow dial is joined by another.
-	stagger := p.addPhase(max(meanDelay, dialDelay/2))
-	if !p.hasServingConnection(now) {
-		stagger = p.scaleToLease(stagger)
-	}
-	if dialTime := max(s.dueAt, p.getPermittedDialTime(stagger, now)); now < dialTime {
+	if dialTime := max(s.dueAt, target.retryAt, p.getPermittedDialTime(now)); now < dialTime {
 		return dialTime
 	}
-	target := p.selectEndpoint(now)
-	if target == nil {
-		return Never
-	}
-	if now < target.retryAt {
-		return target.retryAt
-	}
-	if target.isSpare {
-		target.retryAt = now // Its connection can be retired without a failure, and the other endpoints must be dialed in between.
+	if p.countSockets() == maxSocketCount {
+		unneeded := p.selectUnneededSocket()
+		if unneeded == nil {
+			return now + p.scaleToLease(dialDelay)
+		}
+		p.abandonSocket(unneeded, now)
 	}
 	s.budget.spendDial(p.phase, now)
-	p.startDial(target, now)
-	return now + stagger
+	s.attemptCount++
+	if s.need != needService {
+		s.dueAt = 0
+	}
+	if target.isGatewayOnly {
+		s.gatewayAttemptCount++
+	}
+	s.groupDialNumbers[target.getGroup()] = slices.Max(s.groupDialNumbers[:]) + 1
+	// A voter is only the fallback of a client that knows gateway-only members.
+	p.startDial(target, p.countAnsweringConnections() > 0 || (p.hasGatewayOnlyMembers && !target.isGatewayOnly), now)
+	return now // A paused replica accepts connections and never answers, so the next dial needs a timer.
 }
 
-func (p *Pool) startDial(target *endpoint, now time.Duration) {
-	target.isDialing, target.dialedAt, target.wasRefused = true, now, false
-	if !target.isPlacementDial {
-		p.dials.dialedAt, p.dials.lastTarget = now, target
-		p.dials.pendingCount++
-	}
+func (p *Pool) startDial(target *endpoint, isOptional bool, now time.Duration) {
+	target.isDialing, target.isDialOptional, target.dialedAt = true, isOptional, now
+	target.wasRefused, target.wasAbandoned = false, false
+	p.dials.dialedAt, p.dials.lastTarget = now, target
 	p.config.Host.Dial(target.index, target.address)
-}
-
-// updateUrgency cancels the dials in progress at the end of an outage, which spares their gateways the handshakes.
-func (p *Pool) updateUrgency(now time.Duration) {
-	s := &p.dials
-	wasUrgent, wasOutage := s.isUrgent, s.isOutage
-	s.isUrgent = p.countConnectionsBefore(rankStalled, now) == 0
-	isDormant := p.active != nil && p.active.isDormant
-	s.isOutage = s.isUrgent && (wasOutage || isDormant || now < s.budget.getDialTime(true))
-	if !wasUrgent || s.isUrgent {
-		return
-	}
-	s.dueAt = 0
-	// Gateways that are only slow fail and recover repeatedly, and would be dialed again after each cancellation.
-	if !wasOutage || len(p.survey.candidates) > 0 {
-		return
-	}
-	s.pendingCount = 0
-	for index, e := range p.slots {
-		if e.isDialing && !e.isPlacementDial {
-			e.isDialing, e.retryAt = false, now
-			p.config.Host.Close(index)
-		}
-	}
-}
-
-// getPermittedDialTime returns when the budget, the dials in progress and the cell's load permit the next dial.
-func (p *Pool) getPermittedDialTime(stagger, now time.Duration) time.Duration {
-	s := &p.dials
-	dialTime := s.budget.getDialTime(s.isUrgent)
-	if s.pendingCount > 0 {
-		dialTime = max(dialTime, s.dialedAt+stagger)
-	}
-	if s.isUrgent {
-		dialTime = min(dialTime, s.dialedAt+max(stagger, p.getMaxDialInterval(now)))
-	}
-	// In an overloaded cell a third gateway is no better, unless the others refuse open reads.
-	if len(p.connections) >= targetConnectionCount && !p.isHomeMissing() && !p.selectReadTarget(now).status.GetStale() {
-		dialTime = max(dialTime, s.overloadedUntil)
-	}
-	return dialTime
-}
-
-// getMaxDialInterval returns how long an empty budget may delay an urgent dial after the previous one.
-//
-// The cell leaves a session one lease after an outage, in which the pool must get past every endpoint outside the serving
-// majority, so their dials share half of the lease. A dial that no gateway has accepted costs only the client's machine. It delays
-// nothing if its target is none of those endpoints, or if no connection or pending dial could report the end of the outage.
-func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
-	switch last := p.dials.lastTarget; {
-	case p.hasServingConnection(now):
-	case last != nil && (p.isAccepted(last) || last.wasRefused || (!last.isDialing && last.dialError == nil)) && p.mayBeLoadBalancer(last):
-		return p.scaleToLease(dialDelay) // It can select the same replica repeatedly.
-	case slices.Contains(p.endpoints, last) && (p.dials.pendingCount > 0 || p.countConnectionsBefore(rankSilent, now) > 0):
-	case last == nil || (!p.isAccepted(last) && !last.wasRefused):
-		return 0
-	}
-	const minMinorityCount = 2
-	minorityCount := max(len(p.endpoints)-len(p.config.Endpoints)/2-1, minMinorityCount)
-	return p.minLease / 2 / time.Duration(minorityCount)
-}
-
-// isAccepted reports whether e has a connection, or a dial with a TCP connection.
-func (p *Pool) isAccepted(e *endpoint) bool {
-	return e.connection != nil || (e.isDialing && p.config.Host.IsAcknowledged(e.index))
-}
-
-func (p *Pool) hasServingConnection(now time.Duration) bool {
-	return p.countConnectionsBefore(rankNotServing, now) > 0
-}
-
-// selectEndpoint returns the idle endpoint to dial, or nil: home if calls are being served, else a random one
-// that has never failed, else the one that failed longest ago. A failed primary thus restarts without clients, which
-// makes it the next primary, whose failure then moves no client.
-func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
-	if !p.dials.isUrgent && p.isHomeMissing() {
-		return p.home
-	}
-	candidates := p.endpoints
-	if p.dials.isUrgent {
-		candidates = slices.Concat(candidates, p.addSpareEndpoints())
-	}
-	// The backoff of the placement can exceed a lease. Its voters may be unreachable, so they get at most every second dial.
-	if !p.hasServingConnection(now) && (slices.Contains(candidates, p.dials.lastTarget) || !slices.ContainsFunc(candidates, (*endpoint).isIdle)) {
-		candidates = slices.Concat(candidates, p.placement.newVoters)
-	}
-	for _, index := range p.config.Random.Perm(len(candidates)) {
-		if e := candidates[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
-			selected = e
-		}
-	}
-	return selected
 }
 
 // finishDial records that the dial of target ended with err, which may be nil.
 func (p *Pool) finishDial(target *endpoint, err error, now time.Duration) {
 	target.isDialing, target.dialError, p.maintainAt = false, err, now
-	if target.isPlacementDial {
-		p.finishPlacementDial(target, err, now)
+	if err != nil {
+		p.recordDialFailure(target, now)
+	}
+}
+
+// recordDialSuccess follows a dial of target that has reached a serving gateway. A need that remains gets a new delay.
+func (p *Pool) recordDialSuccess(target *endpoint) {
+	p.dials.dueAt, p.dials.attemptCount = 0, 0
+	if target.isGatewayOnly {
+		p.dials.gatewayAttemptCount = 0
+	}
+	// A zone returns as a whole. The next dial then goes to its best member, and not to each better one in turn.
+	hasReturned := target.dialFailureCount > 0 && target.zone != ""
+	for _, e := range p.slots {
+		if e == target || (hasReturned && e.zone == target.zone && e.dialFailureCount > 0) {
+			e.dialFailureCount, e.eligibleAt = 0, 0
+		}
+	}
+}
+
+// updateNeed also abandons the dials in progress after an outage, which spares their gateways the handshakes.
+func (p *Pool) updateNeed(now time.Duration) {
+	s, need := &p.dials, needPlacement
+	switch _, standby := p.selectPair(); {
+	case p.countConnectionsBefore(rankStalled, now) == 0:
+		need = needService
+	case standby == nil || p.countConnectionsBefore(rankAvoided, now) == 0:
+		need = needStandby
+	}
+	wasOutage, isDormant := s.isOutage, p.active != nil && p.active.isDormant
+	s.isOutage = need == needService && (wasOutage || isDormant || now < s.budget.getDialTime(true))
+	if max(need, s.need) != needPlacement && p.countSockets() == maxSocketCount {
+		s.retainUntil = now + p.addPhase(extraConnectionRetention)
+	}
+	if need == s.need {
 		return
 	}
-	p.dials.pendingCount--
-	if err == nil {
-		p.dials.dueAt = 0 // A need that remains gets a new delay.
+	if s.need == needService && len(p.connections) >= targetConnectionCount {
+		s.recoveredAt = now
 	}
+	// Gateways that are only slow fail and recover repeatedly, and would be dialed again after each cancellation.
+	if s.need == needService && (wasOutage || s.lastTarget.isSpare) && len(p.survey.candidates) == 0 {
+		for _, e := range p.slots {
+			if e.isDialing {
+				p.abandonSocket(e, now)
+			}
+		}
+	}
+	s.need, s.dueAt, s.attemptCount = need, 0, 0
+}
+
+// getDialDelay returns the time for which the current need must last before a dial.
+func (p *Pool) getDialDelay(now time.Duration) time.Duration {
+	s := &p.dials
+	switch {
+	case p.active == nil:
+		return 0
+	case s.need != needService:
+	case p.isProbablyBusy(now):
+		return p.minLease / renewalsPerLease
+	case p.active.getRank(now) == rankStalled || (p.hasGatewayOnlyMembers && p.countAnsweringConnections() > 1):
+		return p.addPhase(p.scaleToLease(dialDelay))
+	default:
+		return p.addPhase(p.scaleToLease(dialDelay / 4))
+	}
+	delay := dialDelay << min(max(s.attemptCount-1, 0)/2, maxDialDoublings)
+	if s.attemptCount > 0 || p.isOnFallbackVoter() {
+		return p.addPhase(delay)
+	}
+	if p.isReconnecting() {
+		delay *= 2
+	}
+	// The rate of handshakes is thus in proportion to the cell's request rate, and not to its number of clients.
+	return p.addPhase(max(delay, 2*s.callInterval))
+}
+
+// isProbablyBusy reports whether both gateways have recently failed and recovered, as they do in an overloaded cell.
+func (p *Pool) isProbablyBusy(now time.Duration) bool {
+	return p.dials.recoveredAt != 0 && now < p.dials.recoveredAt+busyRetention &&
+		len(p.connections) >= targetConnectionCount && p.isMemberAddress(p.active.endpoint.address)
+}
+
+// isReconnecting reports whether the next connection replaces a lost or silent one.
+func (p *Pool) isReconnecting() bool {
+	return p.dials.lostCount > 0 || p.countAnsweringConnections() < len(p.connections)
+}
+
+// getPermittedDialTime returns when the budget, the previous dial and the cell's load permit the next dial.
+func (p *Pool) getPermittedDialTime(now time.Duration) time.Duration {
+	s := &p.dials
+	dialTime := s.budget.getDialTime(s.need == needService || p.isOnFallbackVoter())
+	if s.need == needService {
+		dialTime = min(dialTime, s.dialedAt+p.getMaxDialInterval())
+		if s.attemptCount > 0 {
+			dialTime = max(dialTime, s.dialedAt+p.getMinDialInterval())
+		}
+	}
+	// In an overloaded cell a third gateway is no better, unless the others refuse open reads.
+	if len(p.connections) >= targetConnectionCount && !p.isOnFallbackVoter() &&
+		!p.selectReadTarget(now).status.GetStale() {
+		dialTime = max(dialTime, s.overloadedUntil)
+	}
+	return dialTime
+}
+
+// getMinDialInterval returns the time between two urgent dials that the budget permits.
+func (p *Pool) getMinDialInterval() time.Duration {
+	const handshakeRoundTripCount = 4
+	last, socketCount := p.dials.lastTarget, p.countSockets()
+	interval := min(p.getDialStagger(), p.getMaxDialInterval())
+	// Two gateways that answer suggest that the whole cell is electing a primary or overloaded. They report its end.
+	isCellFault := p.countAnsweringConnections() >= targetConnectionCount && p.isMemberAddress(last.address)
+	// A gateway-only member that has accepted the dial may only be busy, which must not send a fleet to the voters.
+	isQueued := last.isGatewayOnly && last.isDialing && p.config.Host.IsAcknowledged(last.index)
+	switch {
+	case socketCount == 0:
+		return 0
+	case isCellFault || isQueued || (last.isDialing && p.mayBeLoadBalancer(last)):
+		interval = p.getMaxDialInterval()
+	case socketCount == maxSocketCount && p.cellID == 0:
+		interval = surveyTimeout // The survey then need not repeat the abandoned dial.
+	}
+	return max(interval, handshakeRoundTripCount*p.roundTrips[last.getLocation()])
+}
+
+func (p *Pool) getDialStagger() time.Duration { return p.scaleToLease(p.addPhase(dialDelay / 2)) }
+
+// getMaxDialInterval returns how long an empty budget may delay an urgent dial after the previous one.
+//
+// The cell leaves a session one lease after an outage, in which the pool must get past every voter outside the serving
+// majority. Their dials, and those of the other groups in between, share half of the lease.
+func (p *Pool) getMaxDialInterval() time.Duration {
+	const minMinorityCount = 2
+	last := p.dials.lastTarget
+	if last == nil || (p.countSockets() == 0 && !last.wasRefused && !p.hasGatewayOnlyMembers) {
+		return p.getDialStagger() // No member has worked on the dial, and no socket could report the cell's return.
+	}
+	interval := p.minLease / 2 / time.Duration(max((p.countVoters()-1)/2, minMinorityCount))
+	if slices.ContainsFunc(p.getConfiguredEndpoints(), p.mayBeLoadBalancer) {
+		// It can select failed replicas repeatedly, and so can a second one.
+		interval = p.scaleToLease(dialDelay) / time.Duration(min(len(p.config.Endpoints), 2))
+	}
+	return interval / time.Duration(p.countGroups())
+}
+
+// selectUnneededSocket returns the endpoint whose socket the next dial replaces, or nil if that dial must wait. The
+// earlier accepted dials stay, because each may have a position in the queue of a busy replica.
+func (p *Pool) selectUnneededSocket() (newest *endpoint) {
+	if p.dials.need == needPlacement || (p.dials.need == needService && p.hasSocketsAtVoterMajority()) {
+		return nil
+	}
+	for _, e := range p.slots {
+		switch {
+		case !e.isDialing:
+		case !p.config.Host.IsAcknowledged(e.index):
+			return e
+		case p.dials.need == needService && (newest == nil || e.dialedAt > newest.dialedAt):
+			newest = e
+		}
+	}
+	if newest != nil {
+		return newest
+	}
+	for _, c := range slices.Backward(p.connections) {
+		if (p.dials.need == needService || !c.isWorking()) && !c.hasUnrepeatableCall() {
+			return c.endpoint
+		}
+	}
+	return nil
+}
+
+// hasSocketsAtVoterMajority reports whether every majority includes a voter that will answer on an open socket.
+func (p *Pool) hasSocketsAtVoterMajority() bool {
+	voterNames := make(map[string]bool)
+	for _, e := range p.slots {
+		switch {
+		case e.isGatewayOnly || e.isUnlisted():
+		case e.connection != nil:
+			voterNames[cmp.Or(e.connection.status.GetName(), e.address)] = true
+		case e.isDialing && p.config.Host.IsAcknowledged(e.index) && p.isMemberAddress(e.address):
+			voterNames[cmp.Or(e.memberName, e.address)] = true
+		}
+	}
+	return p.cellID != 0 && len(voterNames) > p.countVoters()/2
+}
+
+// abandonSocket closes the dial or the connection of e, which has not served the pool.
+func (p *Pool) abandonSocket(e *endpoint, now time.Duration) {
+	if e.connection != nil {
+		p.removeConnection(e.connection, ConnectionClosed, errNotServing, now)
+	} else {
+		e.isDialing, e.wasAbandoned = false, true
+		p.config.Host.Close(e.index)
+	}
+	p.recordDialFailure(e, now)
+}
+
+func (p *Pool) countSockets() (socketCount int) {
+	for _, e := range p.slots {
+		if e.hasSocket() {
+			socketCount++
+		}
+	}
+	return socketCount
+}
+
+func (p *Pool) countAnsweringConnections() (connectionCount int) {
+	for _, c := range p.connections {
+		if !c.isSilent {
+			connectionCount++
+		}
+	}
+	return connectionCount
+}
+
+func (c *connection) hasUnrepeatableCall() bool {
+	for _, sent := range c.copies {
+		if !sent.call.HasEnded() && !sent.call.copies.IsRepeatable() {
+			return true
+		}
+	}
+	return false
 }

@@ -349,7 +349,11 @@ type modelClient struct {
 	closeCounts [gatewayCount]int
 }
 
+// setTimer follows every input of the pool.
 func (c *modelClient) setTimer() {
+	if socketCount := c.pool.countSockets(); socketCount > maxSocketCount {
+		panic(fmt.Sprintf("the pool has %d sockets, expected at most %d", socketCount, maxSocketCount))
+	}
 	if wakeAt := c.pool.WakeTime(); wakeAt < c.wakeAt {
 		c.wakeAt = wakeAt
 		c.fleet.schedule(wakeAt-c.fleet.now, func() {

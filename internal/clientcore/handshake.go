@@ -36,7 +36,7 @@ func CheckHello(address string, hello *wire.ServerHello) error {
 	case refusal.GetCode().IsRetryable():
 		return fmt.Errorf("%s refused the connection: %s", address, refusal.GetMessage())
 	case refusal != nil:
-		return RejectionError{wire.NewError(refusal.GetCode(), "%s refused the connection: %s", address, refusal.GetMessage())}
+		return RejectionError{wire.NewError(refusal.Code, "%s refused the connection: %s", address, refusal.Message)}
 	case hello.GetProtocolVersion() != wire.ProtocolVersion:
 		return RejectionError{wire.NewError(wire.Code_FAILED_PRECONDITION, "%s uses protocol version %d, expected %d",
 			address, hello.GetProtocolVersion(), wire.ProtocolVersion)}
@@ -50,7 +50,11 @@ func CheckHello(address string, hello *wire.ServerHello) error {
 func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration) {
 	target := p.slots[index]
 	err := CheckHello(target.address, hello)
-	if target.wasRefused = err != nil; err == nil {
+	target.wasRefused = err != nil
+	// A voter without room refers its clients to the gateway-only members.
+	isReferral := hello.GetError().GetCode().IsRetryable() && hello.MemberDirectory != nil &&
+		!p.config.DisableDiscovery
+	if err == nil || isReferral {
 		target.recordDelay(now - target.dialedAt)
 		err = p.checkCell(target, hello, now)
 	}
@@ -61,24 +65,44 @@ func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration
 	case p.isOtherCell(hello.GetStatus()):
 		p.holdHello(target, hello, now)
 	default:
-		p.addConnection(target, hello, now)
+		p.acceptHello(target, hello, now)
 	}
 	p.Advance(now)
 }
 
+// acceptHello processes the hello of a gateway of the pool's cell, or of none.
+func (p *Pool) acceptHello(target *endpoint, hello *wire.ServerHello, now time.Duration) {
+	switch {
+	case hello.Error != nil:
+		p.config.Host.Close(target.index)
+		p.failDial(target, CheckHello(target.address, hello), now)
+	case target.isHeldSocketClosed:
+		p.finishDial(target, nil, now)
+	default:
+		p.addConnection(target, hello, now)
+	}
+	target.isHeldSocketClosed = false
+	p.learnFromHello(target, hello, now)
+}
+
 func (p *Pool) addConnection(target *endpoint, hello *wire.ServerHello, now time.Duration) {
 	p.finishDial(target, nil, now)
+	if hello.GetStatus().GetServing() {
+		p.recordDialSuccess(target)
+	}
 	target.connection = &connection{
 		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(), reportsTiming: hello.GetReportsTiming(),
 		copies: make(map[uint64]sentCopy), reads: make(map[uint64]*Call), openedAt: now, receivedAt: now,
 	}
 	p.connections = append(p.connections, target.connection)
-	p.observeConnection(target, ConnectionEvent{Kind: ConnectionOpened, Replica: hello.GetStatus().GetName(), IsReconnect: p.isReconnecting()})
+	p.observeConnection(target, ConnectionEvent{
+		Kind: ConnectionOpened, Replica: hello.GetStatus().GetName(), IsReconnect: p.isReconnecting(),
+	})
 	p.dials.lostCount = max(p.dials.lostCount-1, 0)
-	p.learnFromHello(target, hello, now)
 }
 
-// HandleDialError ends the dial of the endpoint at index with err, which may be a RejectionError or an UnreachableError.
+// HandleDialError ends the dial of the endpoint at index with err, which may be a RejectionError or an
+// UnreachableError.
 func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
 	_, isUnreachable := errors.AsType[UnreachableError](err)
 	p.slots[index].wasRefused = !isUnreachable
@@ -88,10 +112,6 @@ func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
 
 func (p *Pool) failDial(target *endpoint, err error, now time.Duration) {
 	p.finishDial(target, err, now)
-	p.recordFailure(target, now)
-	if p.home == target {
-		p.home = nil
-	}
 	p.observeConnection(target, ConnectionEvent{Kind: ConnectionDialFailed, Err: err})
 	// Only a new rejection fails calls: the credentials may have become valid since the earlier ones.
 	if _, isRejection := errors.AsType[RejectionError](err); isRejection || p.survey.conflict != nil {

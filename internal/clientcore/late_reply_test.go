@@ -46,6 +46,7 @@ func TestGatewayWhoseRepliesStayLateIsProbedOnce(t *testing.T) {
 func TestCallsLeaveANewPrimaryAtOnceAndLockWaitsLater(t *testing.T) {
 	f, c, active := newSingleClient()
 	previous := c.pool.active
+	f.gateways[0].setStatus(&wire.GatewayStatus{Serving: true})
 	active.setStatus(&wire.GatewayStatus{Serving: true, IsPrimary: true})
 	f.runFor(2 * networkDelay)
 	require.NotSame(t, previous, c.pool.active)

@@ -23,10 +23,12 @@ func (l *lineage) recordStatus(status *wire.GatewayStatus) {
 
 func (l *lineage) leaveCell() { l.ownIDs, l.formerIDs = nil, addIDs(l.formerIDs, l.ownIDs...) }
 
-// isSuccessor reports whether the cell of status was restored from the pool's cell or from a former one, and is not a former one.
+// isSuccessor reports whether the cell of status was restored from the pool's cell or from a former one, and is not
+// a former one.
 func (l *lineage) isSuccessor(status *wire.GatewayStatus) bool {
 	isFormer := slices.Contains(l.formerIDs, status.GetCellId()) || haveCommonID(l.formerIDs, status.GetAliasIds())
-	return !isFormer && (haveCommonID(l.ownIDs, status.GetAncestorIds()) || haveCommonID(l.formerIDs, status.GetAncestorIds()))
+	ancestorIDs := status.GetAncestorIds()
+	return !isFormer && (haveCommonID(l.ownIDs, ancestorIDs) || haveCommonID(l.formerIDs, ancestorIDs))
 }
 
 func addIDs(ids []uint64, addedIDs ...uint64) []uint64 {

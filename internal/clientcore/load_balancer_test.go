@@ -109,7 +109,7 @@ func (h *balancedHost) Dial(index int, address string) {
 	}
 	h.sockets[index] = &balancedSocket{}
 	if h.IsAcknowledged(index) {
-		h.startHandshakes(index, address, h.pool.GetDialHedgeInterval(index))
+		h.startHandshake(index, address)
 	} else {
 		h.scheduleInput(index, modelConnectTimeout, func() {
 			h.Close(index)
@@ -118,7 +118,7 @@ func (h *balancedHost) Dial(index int, address string) {
 	}
 }
 
-func (h *balancedHost) startHandshakes(index int, address string, hedgeInterval time.Duration) {
+func (h *balancedHost) startHandshake(index int, address string) {
 	m, replicaIndex := h.cell, 0
 	if _, err := fmt.Sscanf(strings.Replace(address, "private", "alias", 1), "alias%d", &replicaIndex); err != nil {
 		if m.isSticky {
@@ -132,9 +132,6 @@ func (h *balancedHost) startHandshakes(index int, address string, hedgeInterval 
 		h.sockets[index] = &balancedSocket{replicaIndex}
 		h.pool.HandleHello(index, &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: m.getStatus(replicaIndex), MemberDirectory: m.directory}, m.now)
 	})
-	if hedgeInterval != Never {
-		h.scheduleInput(index, hedgeInterval, func() { h.startHandshakes(index, address, hedgeInterval) })
-	}
 }
 
 func (h *balancedHost) Send(index int, request *wire.Request) {
@@ -228,11 +225,15 @@ func TestCallsCompleteThroughALoadBalancerWithSlowGateways(t *testing.T) {
 	require.Len(t, m.latencies, len(m.clients))
 }
 
-func TestAliasesOfAllVotersGetOneSocketEachInAnOutage(t *testing.T) {
+func TestAliasesOfAllVotersAreNotDialedLikeLoadBalancers(t *testing.T) {
 	m := newBalancedCell(PoolConfig{Endpoints: []string{"alias0", "alias1", "alias2", "alias3", "alias4"}}, wire.DefaultSessionLease)
 	m.pauseReplicas(gatewayCount, time.Hour)
 	m.runFor(HandshakeTimeout)
-	require.LessOrEqual(t, m.handshakeCount, len(m.clients)*(gatewayCount-targetConnectionCount))
+	const maxClientDialCount = maxDialCount + int(HandshakeTimeout/(wire.DefaultSessionLease/4))
+	require.LessOrEqual(t, m.handshakeCount, len(m.clients)*maxClientDialCount)
+	for _, h := range m.hosts {
+		require.Len(t, h.pool.slots, gatewayCount, "no spare endpoint")
+	}
 }
 
 func TestSpareEndpointOfAnAliasDoesNotStarveOtherEndpoints(t *testing.T) {

@@ -2,196 +2,209 @@ package clientcore
 
 import (
 	"cmp"
-	"hash/crc32"
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/rookline/lockcell/internal/core/topology/distance"
 )
 
 const (
-	// maxJoinDuration is the time over which a fleet moves to a new gateway-only member.
-	maxJoinDuration = 20 * time.Second
-	// returnDelay is the mean time before the placement dials a failed member again. The next member is dialed first.
-	returnDelay = 4 * time.Second
-	// maxPlacementDoublings limits the backoff of placement dials to a mean of 16 s.
-	maxPlacementDoublings = 4
-	// maxPlacementSockets bounds the connections and dials for one list of a placement. An outage of the cell
-	// would otherwise make every client dial every member.
-	maxPlacementSockets = targetConnectionCount + 1
+	// targetConnectionCount is one active and one standby connection.
+	targetConnectionCount = 2
+	// rebalanceInterval is the mean time between changes of Pool.home to a random voter.
+	rebalanceInterval = 5 * time.Minute
 )
 
-// placement keeps the pool's two connections on gateway-only members, if the cell has any.
-//
-// Each pool orders those members by a hash of its seed and their names (rendezvous hashing), and uses the first two that work.
-// A fleet is thus spread evenly without coordination, and the addition or failure of a member moves only that member's share.
-//
-// These dials have their own backoff and leave the dialSchedule alone, so advertised addresses that a client cannot
-// reach never delay its dials of the configured endpoints.
-type placement struct {
-	seed      uint64
-	createdAt time.Duration
-	// gateways holds the gateway-only members, and newVoters the learned voters that no dial has reached yet.
-	// Both are in the order of preference.
-	gateways, newVoters []*endpoint
-	// dialAt is the time of the next dial, or 0 while none is needed. isUrgent says that no gateway was serving when it was set.
-	dialAt   time.Duration
-	isUrgent bool
-	// attemptCount counts the dials since the last successful one.
-	attemptCount int
-	// isDialExpected is set while a connection to a gateway-only member is likely to come, so that no voter needs to be the standby.
-	isDialExpected bool
+var errRetired = errors.New("replaced by a connection to another replica")
+
+// role orders the endpoints before anything else does.
+type role uint8
+
+const (
+	roleGatewayOnly role = iota
+	roleVoter
+	// roleUnlisted is a former member or a spare endpoint.
+	roleUnlisted
+)
+
+func (e *endpoint) getRole() role {
+	switch {
+	case e.isGatewayOnly:
+		return roleGatewayOnly
+	case e.isUnlisted():
+		return roleUnlisted
+	default:
+		return roleVoter
+	}
 }
 
-// endpointPlacement is the state of a placement for one endpoint.
-type endpointPlacement struct {
-	// gatewayScore is 0 except for a gateway-only member. The highest score is preferred.
-	gatewayScore uint64
-	// isPlacementDial says that the placement has started the dial in progress.
-	isPlacementDial bool
-	// The placement does not dial the endpoint before eligibleAt. placementFailureCount counts its consecutive failures.
-	eligibleAt            time.Duration
-	placementFailureCount int
+// isWorking reports whether c counts as one of the pool's two connections. A gateway that is only slow does.
+func (c *connection) isWorking() bool { return c.status.GetServing() && !c.isDormant }
+
+func (e *endpoint) isPrimary() bool { return e.connection != nil && e.connection.status.GetIsPrimary() }
+
+// isOnFallbackVoter reports whether the pool uses a voter although the cell has gateway-only members.
+func (p *Pool) isOnFallbackVoter() bool {
+	return p.hasGatewayOnlyMembers && p.active != nil && !p.active.endpoint.isGatewayOnly
 }
 
-func (l *placement) computeScore(e *endpoint) uint64 {
-	nameHash := uint64(crc32.ChecksumIEEE([]byte(e.memberName)))
-	return max(rand.NewPCG(l.seed, nameHash).Uint64(), 1)
+// compareBool orders false before true.
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
 }
 
-// updatePlacement follows a change of the endpoints.
-func (p *Pool) updatePlacement(now time.Duration) {
-	l := &p.placement
-	l.gateways, l.newVoters = nil, nil
-	for _, e := range p.slots {
-		if !e.isListed || !p.directory.FindMember(e.memberName).GetGatewayOnly() {
-			e.gatewayScore = 0
-			if e.isListed && e.isLearned && !e.wasReached {
-				l.newVoters = append(l.newVoters, e)
+// compareLocation is negative if a has the better role or location for the active connection or, if partner is not nil,
+// for the standby of partner. A standby should be near, and should not fail together with the partner's zone.
+func (p *Pool) compareLocation(a, b, partner *endpoint) int {
+	order := cmp.Compare(a.distance, b.distance)
+	if partner != nil {
+		order = cmp.Or(
+			cmp.Compare(max(a.distance, distance.Near), max(b.distance, distance.Near)),
+			compareBool(a.zone != "" && a.zone == partner.zone, b.zone != "" && b.zone == partner.zone),
+		)
+	}
+	if order = cmp.Or(cmp.Compare(a.getRole(), b.getRole()), order); order == 0 && a.isGatewayOnly {
+		return cmp.Compare(b.score, a.score)
+	}
+	return order
+}
+
+// comparePreference is compareLocation, and then prefers a backup to the primary, and home to another voter.
+func (p *Pool) comparePreference(a, b, partner *endpoint) int {
+	return cmp.Or(
+		p.compareLocation(a, b, partner),
+		compareBool(a.isPrimary(), b.isPrimary()),
+		compareBool(a != p.home, b != p.home),
+	)
+}
+
+// selectPair returns the endpoints of the two working connections that the pool keeps. Either can be nil. first is
+// active unless its gateway is slow.
+func (p *Pool) selectPair() (first, standby *endpoint) {
+	selectBest := func(partner *endpoint) (best *endpoint) {
+		for _, c := range p.connections {
+			e := c.endpoint
+			if c.isWorking() && e != partner && (best == nil || p.comparePreference(e, best, partner) < 0) {
+				best = e
 			}
-			continue
 		}
-		if e.gatewayScore == 0 {
-			// All clients learn of a new member together. One that has just started has no connection worth keeping.
-			joinDuration := min(now-l.createdAt, maxJoinDuration)
-			e.gatewayScore, e.eligibleAt = l.computeScore(e), now+time.Duration(p.phase*float64(joinDuration))
-		}
-		l.gateways = append(l.gateways, e)
+		return best
 	}
-	compareScores := func(a, b *endpoint) int { return cmp.Compare(l.computeScore(b), l.computeScore(a)) }
-	slices.SortFunc(l.gateways, compareScores)
-	slices.SortFunc(l.newVoters, compareScores)
+	first = selectBest(nil)
+	return first, selectBest(first)
 }
 
-// maintainPlacement dials and closes connections, and returns when to check again. Pool.connections must be sorted.
-func (p *Pool) maintainPlacement(now time.Duration) time.Duration {
-	l := &p.placement
-	if p.home != nil && (p.home.isFormerMember() || (p.active != nil && p.active.endpoint.gatewayScore != 0)) {
-		p.home = nil
-	}
-	target, eligibleAt := selectPlacementTarget(l.gateways, now)
-	hasPendingDial := slices.ContainsFunc(p.slots, func(e *endpoint) bool { return e.isPlacementDial })
-	isJoining := eligibleAt < now+dialDelay
-	l.isDialExpected = len(l.gateways) > 0 && (target != nil || hasPendingDial || isJoining) && l.attemptCount < targetConnectionCount
-	if p.getDialDelay(now) != Never {
-		voter, voterEligibleAt := selectPlacementTarget(l.newVoters, now)
-		eligibleAt = min(eligibleAt, voterEligibleAt)
-		// Failing dials alternate between the lists, since a firewall or an outage can affect all of one.
-		if voter != nil && (target == nil || l.attemptCount%2 == 1) && (!l.isDialExpected || p.countConnectionsBefore(rankStalled, now) == 0) {
-			target = voter
-		}
-	}
-	return min(eligibleAt, p.maybeDialPlacementTarget(target, hasPendingDial, now), p.closeDisplacedConnections(now))
+// isBetterThanPair reports whether a connection to e would be worth its handshake. The primary is a sufficient standby.
+func (p *Pool) isBetterThanPair(e, first, standby *endpoint) bool {
+	return p.comparePreference(e, first, nil) < 0 || p.compareLocation(e, standby, first) < 0
 }
 
-// selectPlacementTarget returns the endpoint to dial so that the first two working candidates have a connection, or nil.
-// Failed candidates take turns after the others, so that none hides a working one. It also returns when a better
-// candidate becomes eligible.
-func selectPlacementTarget(candidates []*endpoint, now time.Duration) (target *endpoint, eligibleAt time.Duration) {
-	eligibleAt = Never
-	workingCount, socketCount := 0, 0
-	for _, e := range candidates {
-		switch {
-		case workingCount == targetConnectionCount || socketCount == maxPlacementSockets:
-			return target, eligibleAt
-		case e.connection != nil && e.connection.getRank(now) == rankPreferred:
-			workingCount++
-			socketCount++
-		case !e.isIdle():
-			socketCount++
-		case now < e.eligibleAt:
-			eligibleAt = min(eligibleAt, e.eligibleAt)
-		case target == nil || e.getFailedDialTime() < target.getFailedDialTime():
-			target = e
-		}
-	}
-	return target, eligibleAt
+func (p *Pool) sortConnections(now time.Duration) {
+	// Among stalled connections the one that failed longest ago is first, so retries visit all of them.
+	slices.SortStableFunc(p.connections, func(a, b *connection) int {
+		return cmp.Or(
+			cmp.Compare(a.getRank(now), b.getRank(now)),
+			cmp.Compare(a.stalledUntil, b.stalledUntil),
+			p.compareShedding(a, b),
+			p.comparePreference(a.endpoint, b.endpoint, nil),
+			compareBool(a != p.active, b != p.active),
+		)
+	})
 }
 
-// getFailedDialTime returns the start of the latest dial of e if the placement's has failed, and otherwise 0.
-func (e *endpoint) getFailedDialTime() time.Duration {
-	if e.placementFailureCount == 0 {
+// compareShedding prefers the connection that its gateway has not asked to leave, unless that one is much farther away.
+// Even the primary is thus better than a slow gateway, whose connection remains the standby.
+func (p *Pool) compareShedding(a, b *connection) int {
+	if max(a.endpoint.distance, distance.Near) != max(b.endpoint.distance, distance.Near) {
 		return 0
 	}
-	return e.dialedAt
+	return compareBool(a.status.GetShedding(), b.status.GetShedding())
 }
 
-// maybeDialPlacementTarget dials target, which may be nil, once a dial has been needed for a random delay.
-// It returns when to check again.
-func (p *Pool) maybeDialPlacementTarget(target *endpoint, hasPendingDial bool, now time.Duration) time.Duration {
-	l := &p.placement
-	if target == nil {
-		l.dialAt = 0
-		return Never
+// selectActive activates the best connection.
+func (p *Pool) selectActive(now time.Duration) {
+	if len(p.connections) == 0 {
+		return
 	}
-	isUrgent := p.countConnectionsBefore(rankNotServing, now) == 0
-	if l.dialAt == 0 || isUrgent != l.isUrgent {
-		doublingCount := l.attemptCount / targetConnectionCount
-		if isUrgent {
-			doublingCount = 0
+	if p.home != nil && p.home.isUnlisted() {
+		p.home = nil
+	}
+	if p.home != nil && p.home.isPrimary() {
+		p.home = p.findIdleVoter(p.home.connection)
+	}
+	p.sortConnections(now)
+	best := p.connections[0]
+	if p.active != best {
+		if p.active != nil {
+			p.wakeCalls(p.active, now)
 		}
-		l.dialAt, l.isUrgent = now+p.drawPlacementBackoff(doublingCount), isUrgent
+		p.active, best.lateness = best, 0 // The lateness is that of when the client left the connection.
+		p.observeConnection(best.endpoint, ConnectionEvent{Kind: ConnectionActivated, Replica: best.status.GetName()})
 	}
-	if now < l.dialAt && (p.active != nil || hasPendingDial) {
-		return l.dialAt
+	if p.home == nil && best.getRank(now) == rankPreferred && !best.endpoint.isPrimary() {
+		p.home = best.endpoint
 	}
-	l.dialAt, target.isPlacementDial = 0, true
-	l.attemptCount++
-	p.startDial(target, now)
-	return now // The next candidate needs a timer, in case this dial is slow.
 }
 
-func (p *Pool) drawPlacementBackoff(doublingCount int) time.Duration {
-	return p.addJitter(dialDelay << min(doublingCount, maxPlacementDoublings))
-}
-
-// finishPlacementDial records that a dial of the placement ended with err, which may be nil.
-func (p *Pool) finishPlacementDial(target *endpoint, err error, now time.Duration) {
-	target.isPlacementDial = false
-	if err == nil {
-		target.placementFailureCount, p.placement.attemptCount, p.placement.dialAt = 0, 0, 0
-	} else {
-		target.placementFailureCount++
+// findIdleVoter returns the endpoint to which primary directs its clients, or nil. If they stayed on their standbys,
+// repeated failovers would leave all clients on two of five voters.
+func (p *Pool) findIdleVoter(primary *connection) *endpoint {
+	name := primary.status.GetIdleVoter()
+	index := slices.IndexFunc(p.endpoints, func(e *endpoint) bool { return e.memberName == name })
+	if name == "" || index < 0 {
+		return nil
 	}
-	target.eligibleAt = now + p.drawPlacementBackoff(target.placementFailureCount)
+	return p.endpoints[index]
 }
 
-// closeDisplacedConnections closes the idle connections to former members and, once two gateway-only members work, to voters.
-// It returns when to try again.
-func (p *Pool) closeDisplacedConnections(now time.Duration) time.Duration {
-	gatewayCount := 0
+// maybeRebalance moves home to a random one of the nearest voters when that is due, and returns the next time.
+func (p *Pool) maybeRebalance(now time.Duration) time.Duration {
+	if now >= p.rebalanceAt {
+		shuffled := slices.Clone(p.endpoints)
+		p.config.Random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+		p.forgetRoundTrip(shuffled[0])
+		p.home = slices.MinFunc(shuffled, func(a, b *endpoint) int { return p.compareLocation(a, b, nil) })
+		p.rebalanceAt = now + p.addJitter(rebalanceInterval)
+	}
+	return p.rebalanceAt
+}
+
+// closeExtraConnections closes the idle connections besides the pair, and returns when to try again. Without a pair all
+// stay open, because their gateways report when they serve again.
+func (p *Pool) closeExtraConnections(now time.Duration) time.Duration {
 	wakeTime := Never
-	for _, c := range slices.Clone(p.connections) {
-		switch {
-		case c.endpoint.gatewayScore != 0:
-			if c.getRank(now) == rankPreferred {
-				gatewayCount++
-			}
-		case gatewayCount < targetConnectionCount && !c.endpoint.isFormerMember():
-		case c == p.active || !c.isIdle() || now < p.dials.overloadedUntil:
-			wakeTime = now + moveDelay
+	first, standby := p.selectPair()
+	for _, c := range slices.Backward(p.connections) {
+		switch e := c.endpoint; {
+		case !e.isUnlisted() && (e == first || e == standby || p.dials.need != needPlacement):
+		case p.dials.need == needService:
+		case now < p.dials.retainUntil && e.getRole() == first.getRole():
+			wakeTime = min(wakeTime, p.dials.retainUntil)
+		case c == p.active || !c.isIdle():
+			wakeTime = min(wakeTime, now+moveDelay)
 		default:
 			p.abandonConnection(c, ConnectionClosed, errRetired, now)
+			if !c.isWorking() {
+				p.recordDialFailure(e, now)
+			}
 		}
 	}
 	return wakeTime
+}
+
+func (c *connection) isIdle() bool {
+	for _, sent := range c.copies {
+		if !sent.call.HasEnded() {
+			return false
+		}
+	}
+	return len(c.reads) == 0
 }

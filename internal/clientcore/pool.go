@@ -17,7 +17,8 @@ var (
 )
 
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
-// dial or connection, so its index identifies both. The indexes after those of PoolConfig.Endpoints are for learned addresses.
+// dial or connection, so its index identifies both. The indexes after those of PoolConfig.Endpoints are for learned
+// addresses.
 type Host interface {
 	// Dial is answered by one HandleHello or HandleDialError within QueuedHandshakeTimeout.
 	Dial(index int, address string)
@@ -27,7 +28,8 @@ type Host interface {
 	Flush(index int)
 	// Close ends the connection or the dial, of which the host then reports nothing more.
 	Close(index int)
-	// IsAcknowledged reports whether the kernel at the other end is known to acknowledge the packets of the connection or dial.
+	// IsAcknowledged reports whether the kernel at the other end is known to acknowledge the packets of the connection
+	// or dial.
 	IsAcknowledged(index int) bool
 	// SetKeepalive sets the TCP keepalive interval of the connection. 0 selects the default.
 	SetKeepalive(index int, interval time.Duration)
@@ -51,6 +53,11 @@ type PoolConfig struct {
 	DisableDiscovery bool
 	// UsesTLS says that Host verifies the certificate and the role of each gateway before HandleHello.
 	UsesTLS bool
+	// Zone is the label of the client's zone, or "".
+	Zone string
+	// GetRoundTrip, unless it is nil, returns the least round trip that the kernel has measured on the connection to
+	// the endpoint at index, or 0. Unlike the latency of calls, that does not rise when a process is busy.
+	GetRoundTrip func(index int) time.Duration
 }
 
 // Pool delivers the requests of one client to a cell. Its clock must be monotonic and not negative, and no
@@ -70,15 +77,19 @@ type Pool struct {
 	slots, endpoints []*endpoint
 	// directory is nil until the cell has sent one.
 	directory *wire.MemberDirectory
-	placement placement
-	survey    survey
+	// hasGatewayOnlyMembers says that the directory lists one for which the pool has an endpoint.
+	hasGatewayOnlyMembers bool
+	// roundTrips holds the least measured round trip by endpoint.getLocation.
+	roundTrips map[string]time.Duration
+	survey     survey
 	// connections is ordered from the best to the worst.
 	connections []*connection
 	// active is nil only if connections is empty.
 	active *connection
-	// home, if not nil, is active whenever no other gateway is better. Clients thus return to a backup that
+	// home, if not nil, is active whenever no other voter is better. Clients thus return to a backup that
 	// was briefly unusable, and stay evenly distributed.
-	home *endpoint
+	home                   *endpoint
+	createdAt, rebalanceAt time.Duration
 	// cellID is 0 until the first survey has ended.
 	cellID     uint64
 	lineage    lineage
@@ -110,14 +121,16 @@ type Pool struct {
 
 // NewPool returns a Pool that dials at its first Advance.
 func NewPool(config PoolConfig, now time.Duration) *Pool {
-	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, minLease: wire.DefaultSessionLease, phase: config.Random.Float64()}
+	p := &Pool{
+		config: config, createdAt: now, maintainAt: now, windowBytes: math.MaxInt, minLease: wire.DefaultSessionLease,
+		phase: config.Random.Float64(), roundTrips: make(map[string]time.Duration),
+	}
 	p.roundTrip.minimum = maxProbeDelay
 	for index, address := range config.Endpoints {
-		p.slots = append(p.slots, &endpoint{index: index, address: address})
+		p.slots = append(p.slots, p.newEndpoint(index, address, memberInfo{}))
 	}
-	p.placement = placement{seed: math.Float64bits(p.phase), createdAt: now}
 	p.updateEndpoints(now)
-	p.dials.calledAt, p.dials.rebalanceAt = now, now+p.addJitter(rebalanceInterval)
+	p.dials.calledAt, p.rebalanceAt = now, now+p.addJitter(rebalanceInterval)
 	return p
 }
 

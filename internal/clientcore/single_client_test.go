@@ -112,7 +112,7 @@ func TestRejectionsFromBeforeAWorkingConnectionFailNoCall(t *testing.T) {
 	f, c, _ := newSingleClient()
 	for _, e := range c.pool.endpoints {
 		if e.isIdle() {
-			c.pool.startDial(e, f.now)
+			c.pool.startDial(e, false, f.now)
 			c.Close(e.index)
 			c.pool.HandleDialError(e.index, RejectionError{&wire.Error{Code: wire.Code_UNAUTHENTICATED}}, f.now)
 		}
@@ -150,7 +150,7 @@ func TestClientOfALoadBalancerLeavesAGatewayWithoutAPrimary(t *testing.T) {
 	m.runFor(time.Second)
 	clear(m.statuses)
 	m.runFor(3 * time.Second)
-	require.True(t, pool.hasServingConnection(m.now))
+	require.Equal(t, rankPreferred, pool.active.getRank(m.now))
 }
 
 func TestLockWaitDoesNotWaitForTheSendInterval(t *testing.T) {

@@ -20,13 +20,15 @@ import (
 
 // Config configures a Driver.
 type Config struct {
-	// PoolConfig needs no Host or Random. Its Observer runs with the Driver's mutex held, and finds the caller's
-	// context in Call.Label.
+	// PoolConfig needs no Host, Random or GetRoundTrip. Its Observer runs with the Driver's mutex held, and finds the
+	// caller's context in Call.Label.
 	clientcore.PoolConfig
 	// Dial, unless it is nil, replaces package tcpsocket. It opens a plain connection, and must return when ctx ends.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is nil for plain connections.
 	TLS *tls.Config
+	// OptionalTLS, unless it is nil, replaces TLS for a dial that the pool calls optional.
+	OptionalTLS *tls.Config
 	// GetReloadProblem, unless it is nil, returns why TLS uses earlier files, or "".
 	GetReloadProblem func() string
 	// Insecure permits plain connections to the loopback ports of other users.
@@ -47,12 +49,10 @@ type Driver struct {
 	pool  *clientcore.Pool
 	// sockets holds the connection to each endpoint, or nil.
 	sockets map[int]*socket
-	// cancelDials cancels the latest dial of each endpoint, by its index.
-	cancelDials map[int]context.CancelFunc
-	// isDialAccepted says that this dial has had a TCP connection.
-	isDialAccepted map[int]bool
-	timer          *time.Timer
-	wakeAt         time.Duration
+	// dials holds the latest dial of each endpoint, by its index.
+	dials  map[int]*pendingDial
+	timer  *time.Timer
+	wakeAt time.Duration
 	// While mayCallerWrite is set, a socket that needs a writer becomes callerSocket instead of getting a goroutine.
 	mayCallerWrite bool
 	callerSocket   *socket
@@ -66,7 +66,7 @@ type Driver struct {
 // New returns a Driver that connects in the background.
 func New(config Config) *Driver {
 	d := &Driver{config: config, startTime: time.Now(), sockets: make(map[int]*socket), dialEnded: make(chan struct{})}
-	d.cancelDials, d.isDialAccepted = make(map[int]context.CancelFunc), make(map[int]bool)
+	d.dials, config.GetRoundTrip = make(map[int]*pendingDial), host{d}.getRoundTrip
 	d.lifetime, d.endLifetime = context.WithCancelCause(context.Background())
 	d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
 	config.Host, config.Random = host{d}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
@@ -140,7 +140,9 @@ func (d *Driver) WaitUntilConnected(ctx context.Context, failFast bool) (string,
 		if failure.Outcome == clientcore.Rejected {
 			return "", failure
 		}
-		if failure.Cause = getStopCause(ctx, d.lifetime); failure.Cause != nil || (failFast && d.pool.HaveAllDialsFailed()) {
+		failure.Cause = getStopCause(ctx, d.lifetime)
+		// The pool knows a cell without a connection if a voter has referred it to the gateway-only members.
+		if failure.Cause != nil || (failFast && d.pool.HaveAllDialsFailed() && d.pool.CellID() == 0) {
 			return "", failure
 		}
 		dialEnded := d.dialEnded

@@ -26,7 +26,8 @@ func serveEchoes(connection net.Conn, credit *wire.Credit, mayRead <-chan struct
 	s := &socket{plain: connection, reader: bufio.NewReader(connection)}
 	defer s.close()
 	err := s.readMessage(&wire.ClientHello{})
-	s.appendFrame(&wire.ServerHello{Status: &wire.GatewayStatus{CellId: 1}, ProtocolVersion: wire.ProtocolVersion, Credit: credit})
+	status := &wire.GatewayStatus{CellId: 1, Serving: true}
+	s.appendFrame(&wire.ServerHello{Status: status, ProtocolVersion: wire.ProtocolVersion, Credit: credit})
 	for err == nil {
 		s.write(s.takeFrames())
 		<-mayRead
@@ -115,7 +116,7 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 					Dial: func(context.Context, string) (net.Conn, error) {
 						clientEnd, gatewayEnd := net.Pipe()
 						clientEnds <- clientEnd
-						assert.LessOrEqual(t, countOpenSockets(), 5)
+						assert.LessOrEqual(t, countOpenSockets(), 3)
 						if index := int(dialCount.Add(1) - 1); index < len(delays) && delays[index] < time.Hour {
 							time.AfterFunc(delays[index], func() { serveEchoes(gatewayEnd, nil, t.Context().Done()) })
 						}

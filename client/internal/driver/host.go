@@ -15,14 +15,20 @@ import (
 // host is the clientcore.Host of a Driver. Its methods run with the mutex held.
 type host struct{ *Driver }
 
+// pendingDial is the latest dial of an endpoint.
+type pendingDial struct {
+	cancel context.CancelFunc
+	// plain is nil until the dial has a TCP connection.
+	plain net.Conn
+}
+
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
-	h.cancelDials[index] = cancel
-	keepaliveInterval, hedgeInterval := h.pool.GetKeepaliveInterval(), h.pool.GetDialHedgeInterval(index)
-	delete(h.isDialAccepted, index)
+	h.dials[index] = &pendingDial{cancel: cancel}
+	keepaliveInterval, isOptional := h.pool.GetKeepaliveInterval(), h.pool.IsDialOptional(index)
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, address, keepaliveInterval, hedgeInterval)
+		h.runDial(ctx, index, address, keepaliveInterval, isOptional)
 	})
 }
 
@@ -44,19 +50,24 @@ func (h host) Flush(index int) {
 }
 
 func (h host) Close(index int) {
-	if h.sockets[index] == nil {
-		h.cancelDials[index]()
-		return
+	// A connection has the socket of its dial. It closes before the pool opens the next.
+	dial := h.dials[index]
+	dial.cancel()
+	if dial.plain != nil {
+		_ = dial.plain.Close()
 	}
-	h.sockets[index].close()
-	h.sockets[index] = nil
+	dial.plain, h.sockets[index] = nil, nil
 }
 
 func (h host) IsAcknowledged(index int) bool {
 	if h.sockets[index] == nil {
-		return h.isDialAccepted[index]
+		return h.dials[index].plain != nil
 	}
 	return tcpstate.Read(h.sockets[index].plain).IsAcknowledged
+}
+
+func (h host) getRoundTrip(index int) time.Duration {
+	return tcpstate.Read(h.sockets[index].plain).MinRoundTrip
 }
 
 func (h host) SetKeepalive(index int, interval time.Duration) {
@@ -68,14 +79,16 @@ func (host) Complete(call *clientcore.Call) {
 	wakeup.Notify(signal)
 }
 
-func (d *Driver) runDial(ctx context.Context, index int, address string, keepaliveInterval, hedgeInterval time.Duration) {
-	s, hello, err := d.connectWithHedges(ctx, address, hedgeInterval, func(plain net.Conn) {
+func (d *Driver) runDial(
+	ctx context.Context, index int, address string, keepaliveInterval time.Duration, isOptional bool,
+) {
+	s, hello, err := d.connect(ctx, address, isOptional, func(plain net.Conn) {
 		// A handshake that waits sends nothing else, so it would not notice that the other machine has restarted.
 		setKeepaliveInterval(plain, keepaliveInterval)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if ctx.Err() == nil {
-			d.isDialAccepted[index] = true
+			d.dials[index].plain = plain
 		}
 	})
 	if err == nil {
@@ -90,6 +103,7 @@ func (d *Driver) runDial(ctx context.Context, index int, address string, keepali
 		s.close()
 	case isCancelled:
 	case err != nil:
+		d.dials[index].plain = nil
 		d.pool.HandleDialError(index, err, now)
 	default:
 		d.sockets[index] = s

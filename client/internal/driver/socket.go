@@ -3,6 +3,7 @@ package driver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -85,7 +86,9 @@ func (r *recordSink) Write(data []byte) (int, error) {
 }
 
 // connect dials address, and completes the TLS handshake and the exchange of hellos. onConnected gets the plain connection.
-func (d *Driver) connect(ctx context.Context, address string, onConnected func(net.Conn)) (*socket, *wire.ServerHello, error) {
+func (d *Driver) connect(
+	ctx context.Context, address string, isOptional bool, onConnected func(net.Conn),
+) (*socket, *wire.ServerHello, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientcore.QueuedHandshakeTimeout)
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
@@ -111,7 +114,11 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	var stream net.Conn = &s.sink
 	readBufferBytes := plainReadBufferBytes
 	if d.config.TLS != nil {
-		s.secured = tls.Client(&s.sink, d.config.TLS)
+		config := d.config.TLS
+		if isOptional {
+			config = cmp.Or(d.config.OptionalTLS, config)
+		}
+		s.secured = tls.Client(&s.sink, config)
 		stream, readBufferBytes = s.secured, securedReadBufferBytes
 	}
 	s.reader = bufio.NewReaderSize(stream, readBufferBytes)
@@ -119,7 +126,7 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	hello := &wire.ServerHello{}
 	_ = framing.Write(stream, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // After an error, the read returns the gateway's reason for closing.
 	err = s.readMessage(hello)
-	if err == nil && hello.Error == nil && d.config.TLS == nil && !d.config.Insecure {
+	if err == nil && (hello.Error == nil || hello.MemberDirectory != nil) && d.config.TLS == nil && !d.config.Insecure {
 		err = localuser.CheckServer(plain)
 	}
 	if !stopClosing() {
@@ -153,6 +160,8 @@ func describeHandshakeError(address string, err error, reloadProblem string) err
 		return fmt.Errorf("TLS handshake with %s: %w; the previous TLS files were used: %s", address, err, reloadProblem)
 	case pki.IsCredentialError(err):
 		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
+	case pki.IsOptionalDialRefusal(err):
+		return fmt.Errorf("%s refused an optional connection: it has no primary, or no room for more clients", address)
 	case errors.Is(err, localuser.ErrOtherUser):
 		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_PERMISSION_DENIED, "%v", err)}
 	case errors.Is(err, framing.ErrTooLarge):

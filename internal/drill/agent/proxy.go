@@ -41,13 +41,19 @@ func (r *replica) startProxy(ctx context.Context, advertised system.Member) (err
 	return err
 }
 
-// zoneAnnouncingDriver is the driver of workers whose connections all lead to proxies with ReadsZones.
-type zoneAnnouncingDriver struct {
+// zoneDriver is the driver of the workers of one zone.
+type zoneDriver struct {
 	workload.Driver
 	zone string
+	// announcesZone is set if all connections lead to proxies with ReadsZones.
+	announcesZone bool
 }
 
-func (d zoneAnnouncingDriver) Connect(ctx context.Context, config workload.ClientConfig) (workload.Client, error) {
+func (d zoneDriver) Connect(ctx context.Context, config workload.ClientConfig) (workload.Client, error) {
+	config.Zone = d.zone
+	if !d.announcesZone {
+		return d.Driver.Connect(ctx, config)
+	}
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, address)

@@ -34,8 +34,9 @@ type WorkerConfig struct {
 	TLS         system.TLSFiles
 	Options     map[string]string
 	ThreadCount int
-	// AnnouncedZone, unless it is empty, starts each connection.
-	AnnouncedZone string
+	// Zone is passed to each client. If AnnouncesZone is set, it also starts each connection.
+	Zone          string
+	AnnouncesZone bool
 }
 
 func formatWorkerName(index int) string { return fmt.Sprintf("worker-%d", index) }
@@ -49,9 +50,7 @@ func (r *run) startWorkerProcess(ctx context.Context, request StartWorkerRequest
 	name := formatWorkerName(request.Index)
 	config := WorkerConfig{System: r.system.Name(), Options: r.request.ServeOptions}
 	config.ThreadCount = min(request.ThreadCount, runtime.GOMAXPROCS(0))
-	if r.request.AnnouncesZones {
-		config.AnnouncedZone = request.Zone
-	}
+	config.Zone, config.AnnouncesZone = request.Zone, r.request.AnnouncesZones
 	if err := r.system.ValidateOptions(config.Options, request.Credentials.CA != nil); err != nil {
 		return err
 	}
@@ -106,8 +105,8 @@ func (w *workerService) Open(config WorkerConfig, _ *control.Empty) error {
 	if err != nil {
 		return err
 	}
-	if config.AnnouncedZone != "" {
-		driver = zoneAnnouncingDriver{driver, config.AnnouncedZone}
+	if config.Zone != "" {
+		driver = zoneDriver{driver, config.Zone, config.AnnouncesZone}
 	}
 	if w.history, err = history.Create(config.HistoryPath); err != nil {
 		return err

@@ -33,8 +33,10 @@ type ClientConfig struct {
 	History     *history.Writer
 
 	// Replicas has one element if IsPinned is set.
-	Replicas       []Replica
-	IsPinned       bool
+	Replicas []Replica
+	IsPinned bool
+	// Zone is that of the worker, or "".
+	Zone           string
 	Protocol       string
 	DisableHedging bool
 	StaysOnPrimary bool

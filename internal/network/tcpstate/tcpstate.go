@@ -12,4 +12,6 @@ type State struct {
 	IsClosedByPeer bool
 	// InputAge is the time since data last arrived or, without any, since the connection was established.
 	InputAge time.Duration
+	// MinRoundTrip is the least round trip of the last five minutes, or 0 without a sample.
+	MinRoundTrip time.Duration
 }

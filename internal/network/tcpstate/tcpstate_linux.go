@@ -19,6 +19,7 @@ func Read(socket net.Conn) State {
 		IsAcknowledged: info.State == unix.BPF_TCP_ESTABLISHED && info.Retransmits == 0 && info.Probes <= 1,
 		IsClosedByPeer: info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 		InputAge:       time.Duration(info.Last_data_recv) * time.Millisecond,
+		MinRoundTrip:   time.Duration(info.Min_rtt+1) * time.Microsecond, // It is the highest uint32 without a sample.
 	}
 }
 

@@ -852,7 +852,8 @@ type ServerHello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Status          *GatewayStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	// If set, the gateway closes the connection.
+	// If set, the gateway closes the connection. A voter that has no room also sends its status and the directory, so
+	// that a new client can go to a gateway-only member.
 	Error  *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	Credit *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The gateway accepts Request.report_timing.

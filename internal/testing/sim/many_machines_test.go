@@ -47,6 +47,7 @@ func runElectionOfABusyVoter(s *simulation) {
 	idle := restartPrimary()
 	f.measure(2 * killInterval)
 	s.schedule(nil, 15*time.Millisecond, s.dropMessages(isAnyMessage, s.findPrimary(), idle))
+	f.clients[0].startSessionCall(s.newPutRequest(filePaths[0]), unlimitedTimeout, func(*operation) {})
 	s.runFor(15 * time.Millisecond)
 	restartPrimary()
 	f.measure(killInterval)

@@ -41,7 +41,7 @@ type socket struct {
 // getPool dials at the first call.
 func (c *client) getPool() *clientPool {
 	if c.pool == nil {
-		sockets := make([]*socket, 2*len(c.endpoints)) // Each endpoint can have a spare one.
+		sockets := make([]*socket, 4*len(c.endpoints)) // Each endpoint can have three spare ones.
 		c.pool = &clientPool{client: c, sockets: sockets, wakeTime: clientcore.Never, operationByRequest: map[any]*operation{}}
 		config := clientcore.PoolConfig{Host: c.pool, Observer: c.pool, Random: rand.New(rand.NewPCG(c.simulation.random.Uint64(), 0))}
 		for _, h := range c.endpoints {

@@ -27,6 +27,7 @@ func connectNativeClient(ctx context.Context, config *workload.ClientConfig, cre
 	c := &nativeClient{observer: newObserver(newRecorder(config), config.IsPinned), sessionLease: config.SessionLease}
 	clientConfig := client.Config{
 		Credentials:    credentials,
+		Zone:           config.Zone,
 		Name:           formatSessionName(config.WorkerID),
 		DisableHedging: config.DisableHedging,
 		Dialer:         config.Dial,
