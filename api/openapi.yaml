@@ -920,6 +920,7 @@ paths:
                         client_address: { type: string }
                         http_address: { type: string }
                         gateway_only: { type: boolean }
+                        zone: { type: string }
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 

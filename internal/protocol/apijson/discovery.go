@@ -20,6 +20,7 @@ type MemberAddresses struct {
 	ClientAddress string `json:"client_address,omitempty"`
 	HTTPAddress   string `json:"http_address,omitempty"`
 	GatewayOnly   bool   `json:"gateway_only"`
+	Zone          string `json:"zone,omitempty"`
 }
 
 // NewDiscovery converts the hello that the replica gives to a framed connection.
@@ -29,7 +30,7 @@ func NewDiscovery(hello *wire.ServerHello) Discovery {
 		Name:  status.GetName(),
 		Ready: status.GetServing() && !status.GetRelaying() && !status.GetDraining(),
 		Members: convertAll(hello.GetMemberDirectory().GetMembers(), func(member *wire.MemberAddresses) MemberAddresses {
-			return MemberAddresses{member.Name, member.ClientAddress, member.HttpAddress, member.GatewayOnly}
+			return MemberAddresses{member.Name, member.ClientAddress, member.HttpAddress, member.GatewayOnly, member.Zone}
 		}),
 	}
 	if status.GetCellId() != 0 {
