@@ -25,6 +25,9 @@ type logOverload struct {
 	// writerCount callers each repeat one write at a time. writesPerSecond further writes arrive in an open loop.
 	writerCount, writesPerSecond int
 	duration                     time.Duration
+	// Unless they are 0, every process, and the appliers of all but two voters, stall for a third of the time,
+	// in stalls of these mean durations.
+	processStallTime, applierStallTime time.Duration
 }
 
 type overloadResult struct {
@@ -32,6 +35,8 @@ type overloadResult struct {
 	bytesPerSecond float64
 	// The latencies are those of a probe's small writes and releases.
 	maxWriteLatency, maxReleaseLatency, medianWriteLatency time.Duration
+	// loadP99 is that of the writes of the load.
+	loadP99 time.Duration
 	// backlogTime is from the end of the load to its last result, and recoveredLatency that of a write 2 s later.
 	backlogTime, recoveredLatency              time.Duration
 	unknownCount, jeopardyCount, electionCount int
@@ -45,6 +50,7 @@ type writeLoad struct {
 	endpoints                                             []*host
 	endsAt                                                time.Duration
 	sentCount, pendingCount, succeededCount, unknownCount int
+	latencies                                             []time.Duration
 }
 
 func (l *writeLoad) sendWrite(endpoint *host, done func()) {
@@ -71,7 +77,7 @@ func (l *writeLoad) sendWrite(endpoint *host, done func()) {
 		case s.now < l.endsAt:
 			l.succeededCount++
 		}
-		l.pendingCount--
+		l.pendingCount, l.latencies = l.pendingCount-1, append(l.latencies, s.now-op.invokedAt)
 		s.schedule(nil, delay, func() {
 			s.model.finishOperation(op, outcome, response)
 			done()
@@ -96,6 +102,20 @@ func (l *writeLoad) start() {
 	for range l.writesPerSecond * int(l.duration/time.Millisecond) / 1000 {
 		s.schedule(nil, s.drawDuration(0, l.duration), func() { l.sendWrite(l.chooseEndpoint(), func() {}) })
 	}
+}
+
+// repeatStalls pauses tasks for a third of the time until endsAt.
+func (s *simulation) repeatStalls(tasks *taskGroup, meanStallTime, endsAt time.Duration) {
+	if meanStallTime == 0 || s.now >= endsAt {
+		return
+	}
+	s.schedule(nil, s.drawDuration(0, 4*meanStallTime), func() {
+		resume := s.pause(tasks)
+		s.schedule(nil, s.drawDuration(0, 2*meanStallTime), func() {
+			resume()
+			s.repeatStalls(tasks, meanStallTime, endsAt)
+		})
+	})
 }
 
 func (s *simulation) startOverloadCell(load logOverload) (endpoints []*host) {
@@ -132,6 +152,12 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 	electionCount, parentChangeCount := s.result.Coverage["became primary"], s.result.Coverage[stateParentChanged]
 
 	writes.start()
+	for index, h := range slices.Concat(s.hosts, s.gateways) {
+		s.repeatStalls(&h.process.tasks, load.processStallTime, writes.endsAt)
+		if index < 3 || h.isGateway {
+			s.repeatStalls(&h.applier, load.applierStallTime, writes.endsAt)
+		}
+	}
 	var smallLatencies []time.Duration
 	for number := 0; s.now < writes.endsAt; number++ {
 		c := probes[number%probeCount]
@@ -152,6 +178,8 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 	s.stopWhen("a write completes", func() bool { return write.outcome != clientcore.Pending })
 	result.recoveredLatency = s.now - write.invokedAt
 
+	slices.Sort(writes.latencies)
+	result.loadP99 = writes.latencies[len(writes.latencies)*99/100]
 	slices.Sort(smallLatencies)
 	if count := len(smallLatencies); count > 0 {
 		result.medianWriteLatency, result.maxWriteLatency = smallLatencies[count/2], smallLatencies[count-1]
@@ -166,6 +194,11 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 var (
 	largeTransactions = logOverload{
 		linkMbit: 100, fileCount: 4, fileBytes: 250_000, writerCount: 16, duration: 20 * time.Second,
+	}
+	// contendedWrites have the bytes of ten times the reference load, and machines that lose time to other tenants.
+	contendedWrites = logOverload{
+		fileCount: 1, fileBytes: 8000, writesPerSecond: 3000, duration: 6 * time.Second,
+		processStallTime: 40 * time.Millisecond, applierStallTime: 150 * time.Millisecond,
 	}
 	// smallWrites are twice what the primary's link carries.
 	smallWrites = logOverload{
@@ -197,6 +230,7 @@ func BenchmarkLogOverload(b *testing.B) {
 	}{
 		{"transactions", largeTransactions},
 		{"small", smallWrites},
+		{"contended", contendedWrites},
 		{"files", logOverload{linkMbit: 1000, fileCount: 1, fileBytes: 256 << 10, writerCount: 100, duration: duration}},
 		{"apply", logOverload{
 			requestTime: 500 * time.Microsecond, fileCount: 1, fileBytes: 100, writesPerSecond: 4000, duration: duration,
@@ -225,7 +259,7 @@ func BenchmarkLogOverload(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(result.bytesPerSecond/1000, "kB/s")
 				for unit, value := range map[string]time.Duration{
-					"write-p50": result.medianWriteLatency, "write-max": result.maxWriteLatency,
+					"load-p99": result.loadP99, "write-p50": result.medianWriteLatency, "write-max": result.maxWriteLatency,
 					"release-max": result.maxReleaseLatency, "backlog": result.backlogTime, "after": result.recoveredLatency,
 				} {
 					b.ReportMetric(float64(value.Milliseconds()), unit+"-ms")
