@@ -59,6 +59,11 @@ func clampLimit(limitBytes int) int { return min(max(limitBytes, minBytes), maxB
 // GetLimitBytes returns the current limit.
 func (b *Budget) GetLimitBytes() int { return b.limitBytes }
 
+// GetCapacityBytes returns what the pipeline completes in duration at the current limit.
+func (b *Budget) GetCapacityBytes(duration time.Duration) int {
+	return int(time.Duration(b.limitBytes) * duration / b.getTargetLatency())
+}
+
 // getTargetLatency allows twice the base latency, because data can just miss a sync or a batch.
 func (b *Budget) getTargetLatency() time.Duration { return 2*b.baseLatency + queueDelay }
 

@@ -132,19 +132,26 @@ func (p *Publisher) HasChildren() bool { return len(p.children) > 0 }
 // Load describes the clients of a part of the tree.
 type Load struct {
 	// ChildCount excludes the children of relays.
-	ChildCount      uint32
-	ConnectionCount uint32
+	ChildCount uint32
+	// LateConnectionCount is the part of ConnectionCount on gateways that are far behind their parents.
+	ConnectionCount, LateConnectionCount uint32
 	// BackloggedGatewayCount counts the gateways with a backlog of connections.
 	BackloggedGatewayCount uint32
 }
 
-// GetLoad returns the load of the subscribers that have chosen this parent. Each also counts as a connection.
+// Add adds the clients of another part of the tree.
+func (l *Load) Add(other Load) {
+	l.ChildCount += other.ChildCount
+	l.ConnectionCount += other.ConnectionCount
+	l.LateConnectionCount += other.LateConnectionCount
+	l.BackloggedGatewayCount += other.BackloggedGatewayCount
+}
+
+// GetLoad returns the load of the subscribers that have chosen this parent.
 func (p *Publisher) GetLoad() (load Load) {
 	for _, c := range p.children {
-		if c.isStreaming() {
-			load.ChildCount++
-			load.ConnectionCount += 1 + c.subscription.ConnectionCount
-			load.BackloggedGatewayCount += c.subscription.BackloggedGatewayCount
+		if s := c.subscription; c.isStreaming() {
+			load.Add(Load{1, s.ConnectionCount, s.LateConnectionCount, s.BackloggedGatewayCount})
 		}
 	}
 	return load

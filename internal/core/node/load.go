@@ -26,15 +26,15 @@ func (n *Node) reportLoad() {
 	if current == nil {
 		return
 	}
-	current.load = current.publisher.GetLoad()
-	current.load.ConnectionCount += current.ownConnectionCount
+	childLoad := current.publisher.GetLoad()
+	current.connectionCount = childLoad.ConnectionCount + current.ownConnectionCount
 	if current.Core != nil {
-		current.Core.SetConnectionCount(current.load.ConnectionCount)
-		current.Core.Proposer().SetChildBacklog(current.load.BackloggedGatewayCount)
+		current.Core.SetConnectionCount(current.connectionCount)
+		current.Core.Proposer().SetLoad(childLoad, current.ownConnectionCount)
 		return
 	}
 	if n.now < n.backlogUntil {
-		current.load.BackloggedGatewayCount++
+		childLoad.BackloggedGatewayCount++
 	}
-	current.Subscriber.SetLoad(current.load)
+	current.Subscriber.SetLoad(childLoad, current.ownConnectionCount)
 }

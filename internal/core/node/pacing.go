@@ -65,7 +65,7 @@ func (n *Node) getBusiestConnectionCount() uint32 {
 	if core := n.Core(); core != nil {
 		return core.MaxConnectionCount()
 	}
-	return n.replica.load.ConnectionCount
+	return n.replica.connectionCount
 }
 
 // BeginPoll reports whether the driver takes the input of its clients before the next round. A poll may be a quarter

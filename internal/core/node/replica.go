@@ -66,9 +66,8 @@ type Replica struct {
 	publisher *logstream.Publisher
 	// dispatchTimes has the time at which each unapplied batch was passed to the workers.
 	dispatchTimes []time.Duration
-	// load includes ownConnectionCount and the load of the children.
-	load               logstream.Load
-	ownConnectionCount uint32
+	// connectionCount includes ownConnectionCount and the connections of the children.
+	connectionCount, ownConnectionCount uint32
 
 	applyBatches []*logwire.CommittedBatch
 	// dispatchWrites starts the log writes of a round.

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// creditFactor is the sum of the gateways' credit, in budgets. Credit also covers the way through the tree and
-	// back, and charges each command an overhead.
+	// The sum of the gateways' credit is what the log carries in creditTime, and at least creditFactor budgets. Credit
+	// also covers the way through the tree and the gateway's own apply, and charges each command an overhead.
+	creditTime   = time.Second
 	creditFactor = 8
 	// The gateways' credit bounds the queues while entries commit. maxQueuedBytes, for each class, is for a sole voter
 	// with a stalled disk, which cannot resign.
@@ -33,6 +34,8 @@ const (
 type admission struct {
 	queues [classCount]batchQueue
 	budget budget.Budget
+	// isTreeLate holds back the large writes, because credit always allows each gateway one.
+	isTreeLate bool
 	// entries are those that no voter has applied, in order. Each has a reservation in budget.
 	entries []admittedEntry
 	// waitingCountByNonce has the number of queued batches without priority, for each gateway that has any.
@@ -123,7 +126,8 @@ func (a *admission) recordRange(commands *peerwire.CommandRange) (isNew bool) {
 
 // getShareBytes divides the budget among the gateways whose writes wait for it.
 func (a *admission) getShareBytes() int {
-	return creditFactor * a.budget.GetLimitBytes() / max(len(a.waitingCountByNonce), 1)
+	totalBytes := max(creditFactor*a.budget.GetLimitBytes(), a.budget.GetCapacityBytes(creditTime))
+	return totalBytes / max(len(a.waitingCountByNonce), 1)
 }
 
 func (a *admission) sumQueuedBytes() int {
@@ -137,7 +141,7 @@ func (a *admission) getRoomBytes(now time.Duration, class int) int {
 	switch {
 	case class == classPriority:
 		return maxEntryBytes
-	case a.budget.IsBlocked(now):
+	case a.budget.IsBlocked(now), class == classLarge && a.isTreeLate:
 		return 0
 	case class == classSmall:
 		limitBytes = max(limitBytes, a.queues[classLarge].admittedBytes)

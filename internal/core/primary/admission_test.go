@@ -29,7 +29,7 @@ func TestRenewalsAndSmallWritesPassLargeWrites(t *testing.T) {
 		a.enqueue(make([]byte, 1<<20), &peerwire.CommandRange{GatewayNonce: 1 + nonce, IsLarge: true, LastToken: 1})
 	}
 	require.Equal(t, [...]int{0, 0, 1}, a.proposeNext(0, 1))
-	require.Equal(t, creditFactor*testBudgetBytes/2, a.getShareBytes())
+	require.Equal(t, a.budget.GetCapacityBytes(creditTime)/2, a.getShareBytes())
 
 	a.enqueue([]byte("write"), &peerwire.CommandRange{GatewayNonce: 2, PreviousToken: 1, LastToken: 2})
 	a.enqueue([]byte("renewal"), nil)

@@ -6,8 +6,12 @@ import (
 	"github.com/rookline/lockcell/internal/core/router"
 )
 
-// creditHalvingLag is the apply lag, beyond that of one heartbeat exchange, for which the credit is halved.
-const creditHalvingLag = 40 * time.Millisecond
+const (
+	// creditHalvingLag is the apply lag, beyond that of one heartbeat exchange, for which the credit is halved.
+	creditHalvingLag = 40 * time.Millisecond
+	// toleratedParentLag of the voters costs no credit while most clients use gateways, which choose fast parents.
+	toleratedParentLag = 500 * time.Millisecond
+)
 
 // creditGranter slows the gateways to the rate at which a majority applies entries. Commits need only the log, so
 // backups could otherwise fall behind without bound while their gateways relay everything to the primary.
@@ -32,12 +36,20 @@ func (g *creditGranter) recordProgress(now time.Duration, commitIndex, majorityI
 	g.sampleIndex, g.sampledAt = commitIndex, now
 }
 
-// GetCreditBytes returns router.View.CreditBytes: a share of the budget, or less while a majority applies slowly.
+// GetCreditBytes returns router.View.CreditBytes: a share of the budget, or less while a majority applies slowly
+// or most clients are on late gateways.
 func (p *Proposer) GetCreditBytes() int {
 	if p.term == nil {
 		return p.primaryCreditBytes
 	}
-	halvingCount := int(max(p.term.credit.lag-p.node.ReportDelay(), 0) / creditHalvingLag)
+	lag := p.term.credit.lag - p.node.ReportDelay()
+	if p.term.loads.areMostClientsOnGateways() {
+		lag -= toleratedParentLag
+	}
+	if lateSince := p.term.loads.lateSince; lateSince != 0 {
+		lag = max(lag, p.now-lateSince)
+	}
+	halvingCount := int(max(lag, 0) / creditHalvingLag)
 	return min(p.term.admission.getShareBytes(), router.MaxCreditBytes>>halvingCount)
 }
 

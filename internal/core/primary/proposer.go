@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -28,8 +29,8 @@ type Proposer struct {
 
 	diskPressure diskPressure
 	outageDetector
-	// backloggedChildCount is for the next heartbeat reply.
-	backloggedChildCount uint32
+	// childLoad is for the next heartbeat reply.
+	childLoad logstream.Load
 	// The next four fields are from the latest heartbeat.
 	primaryStateFormat uint32
 	primaryCreditBytes int
@@ -53,8 +54,7 @@ type termState struct {
 	sizer   sliceSizer
 	credit  creditGranter
 	upgrade formatUpgrade
-	// backlogs holds a report from each voter below which a gateway has a backlog of connections.
-	backlogs []backlogReport
+	loads   loadTable
 }
 
 func newTermState(number uint64, now time.Duration, estimate budget.Estimate) *termState {
@@ -117,7 +117,10 @@ func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerw
 	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
 	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
-	p.recordGatewayBacklog(raftID, reply.BackloggedGatewayCount)
+	p.recordLoad(raftID, memberLoad{connectionCount: reply.ConnectionCount, gateways: logstream.Load{
+		ConnectionCount: reply.GatewayConnectionCount, LateConnectionCount: reply.LateConnectionCount,
+		BackloggedGatewayCount: reply.BackloggedGatewayCount,
+	}})
 }
 
 // CompleteMessage adds this package's fields to an outgoing heartbeat, heartbeat reply or status.
@@ -132,7 +135,10 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
-		reply.SupportedStateFormat, reply.BackloggedGatewayCount = state.FormatVersion, p.backloggedChildCount
+		reply.SupportedStateFormat = state.FormatVersion
+		reply.BackloggedGatewayCount = p.childLoad.BackloggedGatewayCount
+		reply.GatewayConnectionCount = p.childLoad.ConnectionCount
+		reply.LateConnectionCount = p.childLoad.LateConnectionCount
 	case message.Status != nil:
 		p.completeStatus(message.Status)
 	}

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
@@ -31,36 +30,11 @@ func (p *Proposer) ReportConnectionBacklog() {
 	}
 }
 
-// SetChildBacklog reports in each round how many gateways below this voter have a backlog of connections.
-func (p *Proposer) SetChildBacklog(gatewayCount uint32) {
-	p.backloggedChildCount = gatewayCount
-	if p.term != nil {
-		p.recordGatewayBacklog(0, gatewayCount)
-	}
-}
-
-// backlogReport has raftID 0 for the primary's own children.
-type backlogReport struct {
-	raftID       uint64
-	gatewayCount uint32
-	receivedAt   time.Duration
-}
-
-// recordGatewayBacklog slows the lease clock only if most gateways, and at least two, have a backlog. Otherwise a
+// checkGatewayBacklog slows the lease clock only if most gateways, and at least two, have a backlog. Otherwise a
 // waiting client finds another member, and a gateway that stalls must not delay every takeover.
-func (p *Proposer) recordGatewayBacklog(raftID uint64, gatewayCount uint32) {
-	p.term.backlogs = slices.DeleteFunc(p.term.backlogs, func(report backlogReport) bool {
-		return report.raftID == raftID || p.now-report.receivedAt > MinBacklogDelay
-	})
-	if gatewayCount == 0 || defect.IsEnabled(defect.IgnoreChildBacklog) {
-		return
-	}
-	p.term.backlogs = append(p.term.backlogs, backlogReport{raftID, gatewayCount, p.now})
-	var totalCount uint64
-	for _, report := range p.term.backlogs {
-		totalCount += uint64(report.gatewayCount)
-	}
-	if totalCount > max(p.position.SubscriberCount/2, 1) {
+func (p *Proposer) checkGatewayBacklog() {
+	backloggedCount := uint64(p.term.loads.total.gateways.BackloggedGatewayCount)
+	if backloggedCount > max(p.position.SubscriberCount/2, 1) && !defect.IsEnabled(defect.IgnoreChildBacklog) {
 		p.ReportConnectionBacklog()
 	}
 }

@@ -56,10 +56,6 @@ func (r *Router) getWindowBytes(laneIndex int) int {
 	case laneRelayedReads:
 		return MaxCreditBytes
 	}
-	if r.view.IsSubscriber && r.view.Lagging {
-		// The primary's budget does not see the links of the tree, so the gateways behind a full one slow themselves.
-		return min(max(r.view.CreditBytes, 1), maxBatchBytes)
-	}
 	return max(r.view.CreditBytes, 1)
 }
 

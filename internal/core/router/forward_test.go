@@ -50,14 +50,6 @@ func TestLargeWriteIsRelayedOnlyByAStaleVoter(t *testing.T) {
 	require.True(t, large.wasRelayed)
 }
 
-func TestLaggingSubscriberSendsOneBatchOfWrites(t *testing.T) {
-	f := newFixture(t, View{Primary: "primary", IsSubscriber: true, Lagging: true})
-	for range 4 {
-		f.submit(newWrite(maxBatchBytes / 2))
-	}
-	require.Len(t, f.takeSentTokens(), 2)
-}
-
 func TestLastingOverloadLeavesNoWriteInDoubt(t *testing.T) {
 	const sizeBytes, serviceTime = MaxCreditBytes / 4, 8 * timeStep
 	f := newFixture(t, View{Primary: "primary"})

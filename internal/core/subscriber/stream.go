@@ -28,8 +28,18 @@ type stream struct {
 // restart asks the parent for the entries after the last received one.
 func (s *stream) restart() { s.id, s.nextSubscriptionAt = s.id+1, 0 }
 
-// SetLoad reports the clients of this subscriber and of its children.
-func (c *Core) SetLoad(load logstream.Load) { c.stream.load = load }
+// SetLoad reports the clients of this subscriber's children, and the number of its own connections. The subscriber
+// counts as one more, so that it has a weight without clients.
+func (c *Core) SetLoad(load logstream.Load, ownConnectionCount uint32) {
+	load.ConnectionCount += ownConnectionCount + 1
+	if c.isLate() {
+		load.LateConnectionCount += ownConnectionCount + 1
+	}
+	if (load.LateConnectionCount == 0) != (c.stream.load.LateConnectionCount == 0) {
+		c.stream.nextSubscriptionAt = 0
+	}
+	c.stream.load = load
+}
 
 func (c *Core) selectParent() {
 	previous := c.parent.Name
@@ -156,6 +166,7 @@ func (c *Core) sendSubscription(name string) {
 			subscription.StoredIndex = c.log.StoredIndex()
 		}
 		subscription.ConnectionCount = s.load.ConnectionCount
+		subscription.LateConnectionCount = s.load.LateConnectionCount
 		subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount
 	}
 	c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})

@@ -10,6 +10,16 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// maxTimelyLag is below the lag at which a gateway sends its clients away.
+const maxTimelyLag = 300 * time.Millisecond
+
+// isLate reports whether the log is too fast for this subscriber's link or applier. An applier that is seconds behind
+// has another problem, and its clients have left.
+func (c *Core) isLate() bool {
+	return c.hasCaughtUp && !c.load.isActive && c.lag.GetLag() > maxTimelyLag &&
+		(!c.isStale() || c.parents.GetTransferTime(c.now) > maxTimelyLag)
+}
+
 func (c *Core) measureLag() {
 	if c.parent.Name == "" || c.load.isActive {
 		return

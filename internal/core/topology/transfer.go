@@ -35,3 +35,8 @@ func (m *transferMeter) recordStatus(heardAt time.Duration, confirmedIndex, next
 func (m *transferMeter) getTransferTime(now time.Duration) time.Duration {
 	return max(m.peak-(now-m.peakAt)/transferTimeDecayDivisor, 0)
 }
+
+// GetTransferTime returns the longest recent time from the parent's announcement of an entry to its arrival.
+func (s *Selector) GetTransferTime(now time.Duration) time.Duration {
+	return s.transfers.getTransferTime(now)
+}

@@ -721,6 +721,8 @@ type Subscription struct {
 	BackloggedGatewayCount uint32 `protobuf:"varint,8,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
 	// That of the subscriber's TreeDirectory.
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
+	// The part of connection_count on gateways that are far behind their parents.
+	LateConnectionCount uint32 `protobuf:"varint,11,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
 	// The subscriber's clock. The parent answers at once, and so lets it measure the round trip.
 	SentAtNs int64 `protobuf:"varint,10,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
 	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
@@ -821,6 +823,13 @@ func (x *Subscription) GetBackloggedGatewayCount() uint32 {
 func (x *Subscription) GetDirectoryChecksum() uint64 {
 	if x != nil {
 		return x.DirectoryChecksum
+	}
+	return 0
+}
+
+func (x *Subscription) GetLateConnectionCount() uint32 {
+	if x != nil {
+		return x.LateConnectionCount
 	}
 	return 0
 }
@@ -2046,6 +2055,9 @@ type HeartbeatReply struct {
 	DiskPressure         logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	// As in Subscription, for the sender's children.
 	BackloggedGatewayCount uint32 `protobuf:"varint,90,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
+	LateConnectionCount    uint32 `protobuf:"varint,91,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
+	// The part of connection_count that is on gateways.
+	GatewayConnectionCount uint32 `protobuf:"varint,92,opt,name=gateway_connection_count,json=gatewayConnectionCount,proto3" json:"gateway_connection_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2160,6 +2172,20 @@ func (x *HeartbeatReply) GetDiskPressure() logwire.DiskPressure {
 func (x *HeartbeatReply) GetBackloggedGatewayCount() uint32 {
 	if x != nil {
 		return x.BackloggedGatewayCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetLateConnectionCount() uint32 {
+	if x != nil {
+		return x.LateConnectionCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetGatewayConnectionCount() uint32 {
+	if x != nil {
+		return x.GatewayConnectionCount
 	}
 	return 0
 }
@@ -3623,7 +3649,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\x82\x04\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xb6\x04\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3633,7 +3659,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x16configuration_checksum\x18\x06 \x01(\x06R\x15configurationChecksum\x12)\n" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x128\n" +
 	"\x18backlogged_gateway_count\x18\b \x01(\rR\x16backloggedGatewayCount\x12-\n" +
-	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x12\x1c\n" +
+	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x122\n" +
+	"\x15late_connection_count\x18\v \x01(\rR\x13lateConnectionCount\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\n" +
 	" \x01(\x03R\bsentAtNs\x12\x1e\n" +
@@ -3752,7 +3779,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xe1\x03\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xcf\x04\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -3765,7 +3792,9 @@ const file_peer_proto_rawDesc = "" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
 	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
-	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\"r\n" +
+	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
+	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
+	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +

@@ -667,6 +667,11 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.LateConnectionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateConnectionCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.SentAtNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtNs))
 		i--
@@ -1750,6 +1755,20 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GatewayConnectionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayConnectionCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.LateConnectionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateConnectionCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.BackloggedGatewayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackloggedGatewayCount))
@@ -3347,6 +3366,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.SentAtNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtNs))
 	}
+	if m.LateConnectionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateConnectionCount))
+	}
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
@@ -3807,6 +3829,12 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.BackloggedGatewayCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackloggedGatewayCount))
+	}
+	if m.LateConnectionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateConnectionCount))
+	}
+	if m.GatewayConnectionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayConnectionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5995,6 +6023,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SentAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateConnectionCount", wireType)
+			}
+			m.LateConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateConnectionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8799,6 +8846,44 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateConnectionCount", wireType)
+			}
+			m.LateConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateConnectionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayConnectionCount", wireType)
+			}
+			m.GatewayConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayConnectionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13629,6 +13714,25 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateConnectionCount", wireType)
+			}
+			m.LateConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateConnectionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -16421,6 +16525,44 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackloggedGatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateConnectionCount", wireType)
+			}
+			m.LateConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateConnectionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayConnectionCount", wireType)
+			}
+			m.GatewayConnectionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayConnectionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

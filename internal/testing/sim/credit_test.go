@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -39,5 +40,44 @@ func TestApplyLagOfAMajoritySlowsWritesButNoRenewal(t *testing.T) {
 		}
 		s.runFor(200 * time.Millisecond)
 		s.requireTrue(s.countPromptWrites(hosts[1], writeCount) == writeCount, "the credit returns at once")
+	})
+}
+
+func TestCreditFollowsTheMembersThatHaveTheClients(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		getCreditBytes := func() int { return s.findPrimary().getEngine().core.Proposer().GetCreditBytes() }
+		chosen := newTreeSettings(5)
+		chosen.clientWeight = 20
+		s.startHealthyCell(chosen)
+		gateways := s.addGateways(5)
+		s.waitUntilHealthy()
+		for _, h := range gateways {
+			c := s.addClient()
+			c.endpoints = []*host{h}
+			c.createSession(wire.DefaultSessionLease, func() {})
+		}
+		s.runFor(time.Second)
+		pauseAppliers := func(hosts []*host, duration time.Duration) {
+			for _, h := range hosts {
+				s.schedule(nil, duration+100*time.Millisecond, s.pause(&h.applier))
+			}
+			s.writeFile(gateways[0])
+			s.runFor(duration)
+		}
+		others := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool {
+			return h == s.findPrimary() || h == gateways[0].findParent()
+		})
+		pauseAppliers(others, 380*time.Millisecond)
+		s.requireTrue(getCreditBytes() == router.MaxCreditBytes, "voters without clients slow nothing")
+
+		s.runFor(2 * time.Second)
+		pauseAppliers(gateways[3:], time.Second)
+		s.requireTrue(getCreditBytes() == router.MaxCreditBytes, "two late gateways slow nothing")
+
+		s.runFor(time.Second)
+		pauseAppliers(gateways[2:], time.Second)
+		s.requireTrue(getCreditBytes() < 1<<10, "three late gateways slow the others")
+		s.runFor(500 * time.Millisecond)
+		s.requireTrue(getCreditBytes() == router.MaxCreditBytes, "the credit returns")
 	})
 }
