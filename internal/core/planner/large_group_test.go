@@ -191,3 +191,33 @@ func TestLargeGroupIsPlannedWhenAWorkerMissesItsRenewal(t *testing.T) {
 	require.Nil(t, f.submit(requests[0]).Error)
 	require.True(t, f.planner.AreRequestsApplied())
 }
+
+func TestMassCrashGivesEachReceiverTheShardsOfFewOwners(t *testing.T) {
+	const workerCount, shardsPerWorker = 600, 20
+	f := newFleet(t, fmt.Sprint("shard_count:", workerCount*shardsPerWorker))
+	workers := f.start(workerCount)
+	ownerBySequencer := map[uint64]*worker{}
+	for _, w := range workers[:workerCount/2] {
+		w.isCrashed = true
+		for _, grant := range f.listGrants(w) {
+			ownerBySequencer[grant.Sequencer] = w
+		}
+	}
+	renewal := new(wire.RenewSessions)
+	for _, w := range workers[workerCount/2:] {
+		renewal.SessionIds = append(renewal.SessionIds, w.id)
+	}
+	f.apply(&logwire.Entry{ClockAdvanceNs: int64(wire.DefaultSessionLease/2 + time.Second)})
+	f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}})
+	pairs := map[[2]uint64]bool{}
+	for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
+		for _, assignment := range requests[0].GetAssignShards().Assignments {
+			pairs[[2]uint64{ownerBySequencer[assignment.Sequencer].id, assignment.SessionId}] = true
+		}
+		require.Nil(t, f.submit(requests[0]).Error)
+	}
+	require.Less(t, len(pairs), len(ownerBySequencer)/2)
+	f.runFor(wire.DefaultSessionLease / 2)
+	f.requireBalance(workers[workerCount/2:]...)
+	require.Equal(t, len(ownerBySequencer), f.takeGrantCount())
+}

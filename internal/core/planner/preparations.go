@@ -87,8 +87,12 @@ func (r *round) markSlowPreparations(crashed *worker) {
 
 // prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
 // a lease in which to prepare. It revokes nothing, because the worker may yet renew.
+//
+// Beyond the first command of a round, a receiver takes consecutive shards up to its share. Those have one owner, so
+// one write and one packet later grant all of them.
 func (r *round) prepareForCrashes() {
 	var receivers *workerHeap
+	var receiver *worker
 	for workerIndex := range r.workers {
 		owner := &r.workers[workerIndex]
 		if !owner.IsUnresponsive || owner.shardCount == 0 {
@@ -104,12 +108,20 @@ func (r *round) prepareForCrashes() {
 			if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
 				continue
 			}
-			receiver := r.popReceiver(receivers, index)
+			if receiver == nil || !r.canExtendRun(receiver, s) {
+				receivers.push(receiver)
+				receiver = r.popReceiver(receivers, index)
+			}
 			if receiver == nil {
 				return
 			}
 			r.move(index, owner, receiver, wire.Event_WORKER_UNRESPONSIVE)
-			receivers.push(receiver)
 		}
 	}
+}
+
+// canExtendRun reports whether the receiver of the previous assignment may also get s.
+func (r *round) canExtendRun(receiver *worker, s *shard) bool {
+	return len(r.assignments) >= wire.MaxAssignmentsPerCommand && receiver.load+s.getCost() <= receiver.share &&
+		receiver.capacity > 0 && r.claimBudget > 0
 }

@@ -147,6 +147,7 @@ func (r *round) initializeWorkers() {
 	}
 	for index := range r.workers {
 		w := &r.workers[index]
+		w.share = totalCost * w.Weight / max(totalWeight, 1)
 		w.maxPreferredLoad = max(maxPreferredShares*totalCost*w.Weight/max(totalWeight, 1), 1)
 		w.generation = uint32(min((newestJoinedAt-w.JoinedAt)/max(r.RebalanceDelay, 1), math.MaxUint32))
 	}

@@ -34,8 +34,8 @@ type worker struct {
 	recoveredAt time.Duration
 	// generation is the number of rebalance delays by which the worker joined before the newest.
 	generation uint32
-	// maxPreferredLoad is maxPreferredShares times the worker's share.
-	maxPreferredLoad int
+	// share is the worker's part of the total cost, rounded down. maxPreferredLoad is maxPreferredShares times that.
+	share, maxPreferredLoad int
 	// capacity is how many more claims the worker can have.
 	capacity int
 	// isRetrying says that the worker has a failing shard, which it is likely to lose again.

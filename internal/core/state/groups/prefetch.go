@@ -1,7 +1,9 @@
 package groups
 
 import (
+	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/core/state/slab"
@@ -56,11 +58,8 @@ func (p *prefetchState) loadWorkers() {
 		}
 	}
 	for _, w := range p.workers {
-		if w != nil && w.name != "" {
-			p.KeepLoad(uint64(w.name[0]))
-		}
-		if w != nil && w.value != "" {
-			p.KeepLoad(uint64(w.value[0]))
+		if w != nil {
+			p.KeepLoad(w.loadText())
 		}
 	}
 	clear(p.workers)
@@ -98,4 +97,49 @@ func (t *Table) prefetchAssignments(g *group, assignments []*wire.ShardAssignmen
 	}
 	p.loadShards()
 	t.locks.PrefetchPaths(p.pathHashes)
+}
+
+// prefetchOwnerSessions loads the sessions of the owners from startIndex to endIndex. Reads may call it concurrently.
+func (t *Table) prefetchOwnerSessions(g *group, startIndex, endIndex uint32) {
+	var loadedSum time.Duration
+	for index := startIndex; index < min(endIndex, g.getIndexLimit()); index += ShardsPerBlock {
+		if claims := g.blocks[index/ShardsPerBlock].claims; claims != nil {
+			for _, owner := range &claims.ownerSessions {
+				if owner != slab.None {
+					loadedSum += t.sessions.Get(owner).Deadline
+				}
+			}
+		}
+	}
+	runtime.KeepAlive(loadedSum)
+}
+
+// prefetchWorkers loads the fields of the workers that Describe reads.
+func (p *ShardPage) prefetchWorkers() {
+	var loadedSum int
+	for position := range p.shards {
+		for _, w := range [...]*worker{p.shards[position].owner, p.shards[position].successor} {
+			if w != nil {
+				loadedSum += int(w.sessionID) + len(w.value)
+			}
+		}
+	}
+	for position := range p.shards {
+		for _, w := range [...]*worker{p.shards[position].owner, p.shards[position].successor} {
+			if w != nil {
+				loadedSum += int(w.loadText())
+			}
+		}
+	}
+	runtime.KeepAlive(loadedSum)
+}
+
+// loadText returns the sum of the first bytes of the name and the value.
+func (w *worker) loadText() (loadedSum uint64) {
+	for _, text := range [...]string{w.name, w.value} {
+		if text != "" {
+			loadedSum += uint64(text[0])
+		}
+	}
+	return loadedSum
 }

@@ -60,7 +60,9 @@ func (t *Table) CopyShardPage(request *wire.ListShards) (*ShardPage, *wire.Error
 	remainingLookups := codec.GetPageSize(request.PageSize)
 	page := &ShardPage{shardCount: g.ShardCount}
 	page.shards = make([]listedShard, 0, min(remainingLookups, int(g.getIndexLimit())))
-	for index := range t.iterateCandidates(g, request.Filter, uint32(min(firstIndex, wire.MaxShardCount))) {
+	startIndex := uint32(min(firstIndex, wire.MaxShardCount))
+	t.prefetchOwnerSessions(g, startIndex, startIndex+uint32(remainingLookups))
+	for index := range t.iterateCandidates(g, request.Filter, startIndex) {
 		state, isUnscanned := t.getIrregularState(g, index), g.scannedCount <= index && index < g.ShardCount
 		if !isUnscanned && !isListed(index, state, g.isHeld(index)) {
 			continue
@@ -104,6 +106,7 @@ func (t *Table) copyShard(g *group, index uint32, state wire.ShardOwner_State) l
 func (p *ShardPage) Describe() *wire.ShardList {
 	owners := make([]wire.ShardOwner, len(p.shards))
 	list := &wire.ShardList{ShardCount: p.shardCount, NextPageToken: p.nextPageToken}
+	p.prefetchWorkers()
 	list.Owners = slices.Grow(list.Owners, len(owners))
 	for position := range p.shards {
 		shard, owner := &p.shards[position], &owners[position]
