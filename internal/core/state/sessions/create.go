@@ -81,8 +81,7 @@ func (t *Table) Create(request *wire.CreateSession, caller *logwire.Caller) *wir
 	key, value := t.encodeSession(s)
 	t.tx.Writes.Replace(key, value, codec.AbsentRecord)
 	t.startLease(s)
-	key, value = t.encodeSessionLease(s)
-	t.tx.Writes.Replace(key, value, codec.AbsentRecord)
+	t.writeSessionLease(s)
 	t.scheduleExpiry(created)
 	t.tx.Reply.SetSession(s.ID, lease)
 	return nil

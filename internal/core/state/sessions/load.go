@@ -21,6 +21,7 @@ type Loader struct {
 // NewLoader reserves the memory of the stored sessions in table.
 func NewLoader(table *Table) *Loader {
 	table.records.AllocateInitial(int(table.tx.Header.SessionCount))
+	table.leaseHashes = slab.AllocateTable[codec.RecordHash](int(table.tx.Header.SessionCount) + 1)
 	return &Loader{Table: table}
 }
 
@@ -30,12 +31,15 @@ func (l *Loader) scanSessionRecords(
 	kind byte, decode func(s *Session, id uint64, value []byte) error,
 ) ([]uint64, error) {
 	ids := slab.AllocateTable[uint64](int(l.tx.Header.SessionCount))[:0]
-	err := l.tx.ScanKind(kind, func(key, value []byte, _ codec.RecordHash) error {
+	err := l.tx.ScanKind(kind, func(key, value []byte, hash codec.RecordHash) error {
 		if len(ids) == cap(ids) {
 			return fmt.Errorf("%w: more than the expected %d records have kind %q", kv.ErrCorrupt, len(ids), kind)
 		}
 		id := codec.ParseKeyNumber(key, 0)
 		ids = append(ids, id)
+		if kind == codec.KindSessionLease {
+			l.leaseHashes[len(ids)] = hash
+		}
 		return decode(l.Get(slab.Reference(len(ids))), id, value)
 	})
 	return ids, err

@@ -8,7 +8,11 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-func (t *Table) writeSessionLease(s *Session) { t.tx.Writes.Set(t.encodeSessionLease(s)) }
+func (t *Table) writeSessionLease(s *Session) {
+	r, _ := t.Find(s.ID)
+	key, value := t.encodeSessionLease(s)
+	t.leaseHashes[r] = t.tx.Writes.Replace(key, value, t.leaseHashes[r])
+}
 
 // encodeSessionLease returns t.key and t.value.
 func (t *Table) encodeSessionLease(s *Session) (key, value []byte) {

@@ -41,7 +41,7 @@ func (t *Table) Delete(r slab.Reference) {
 	key, value := t.encodeSession(s)
 	t.tx.Writes.Remove(key, codec.HashRecord(key, value))
 	t.key = codec.BuildNumberKey(t.key, codec.KindSessionLease, s.ID)
-	t.tx.Writes.Delete(t.key)
+	t.tx.Writes.Remove(t.key, t.leaseHashes[r])
 	t.releaseRenewalRecord(s.latestRenewal)
 	t.remove(r)
 	t.tx.Header.SessionCount--

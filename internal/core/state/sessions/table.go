@@ -8,6 +8,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -68,6 +69,9 @@ type Table struct {
 	text    slab.Arena
 	byID    slab.Index
 	byNonce slab.Index
+	// leaseHashes has the hash of each session's record of KindSessionLease, by reference. A renewal changes the fields
+	// of that record without storing it, and its lookup would be two fifths of the removal of a session.
+	leaseHashes []codec.RecordHash
 	// principals has one copy of each principal, which therefore stays in the CPU's cache.
 	principals map[string]*sharedPrincipal
 	// groupTimers has the valid timer, if any, of each group of CountPerTimer records. timers holds
@@ -192,6 +196,8 @@ func (t *Table) ListInOrder() []slab.Reference {
 func (t *Table) insert(s Session) (slab.Reference, *Session) {
 	inserted, record := t.records.Allocate()
 	*record = s
+	t.leaseHashes = append(t.leaseHashes, make([]codec.RecordHash, max(int(inserted)+1-len(t.leaseHashes), 0))...)
+	t.leaseHashes[inserted] = codec.AbsentRecord
 	t.indexSession(inserted)
 	return inserted, record
 }
