@@ -60,7 +60,8 @@ func newHarness(t *testing.T, limits Limits) *harness {
 		h.isHolding = false
 		h.runFor(2 * router.CallTimeout)
 		require.Zero(t, h.total, "every budget is released")
-		require.Zero(t, len(h.idleWatches)+len(h.lockWaits)+len(h.mirrorQueues)+len(h.accountByName))
+		require.Zero(t, len(h.idleExactWatches)+len(h.idleRecursiveWatches))
+		require.Zero(t, len(h.lockWaits)+len(h.mirrorQueues)+len(h.accountByName))
 		for _, table := range h.principalReads {
 			require.Empty(t, table.byPrincipal)
 		}

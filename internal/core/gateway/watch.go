@@ -36,15 +36,27 @@ type watchCall struct {
 }
 
 type watchTable struct {
-	history     watch.History
-	idleWatches map[watch.Selector][]*watchCall
+	history watch.History
+	// An event has a recursive selector for each of its ancestors. Those watches are few, so their map stays in the cache.
+	idleExactWatches, idleRecursiveWatches map[watch.Selector][]*watchCall
 	historyLoader
 	mirrorQueues map[mirrorKey][]*watchCall
 	progressWheel
 }
 
 func newWatchTable() watchTable {
-	return watchTable{idleWatches: map[watch.Selector][]*watchCall{}, mirrorQueues: map[mirrorKey][]*watchCall{}}
+	return watchTable{
+		idleExactWatches: map[watch.Selector][]*watchCall{}, idleRecursiveWatches: map[watch.Selector][]*watchCall{},
+		mirrorQueues: map[mirrorKey][]*watchCall{},
+	}
+}
+
+// getIdleWatches returns the map that has selector while one of its watches is idle.
+func (t *watchTable) getIdleWatches(selector watch.Selector) map[watch.Selector][]*watchCall {
+	if selector.Recursive {
+		return t.idleRecursiveWatches
+	}
+	return t.idleExactWatches
 }
 
 func newWatchCall(request *wire.Watch) *watchCall {
@@ -62,8 +74,8 @@ func (g *Gateway) publishEvents(events []*wire.Event) {
 			g.notifyLockWaits(event)
 		}
 		for selector := range watch.ListSelectors(event) {
-			if watches := g.idleWatches[selector]; watches != nil {
-				delete(g.idleWatches, selector)
+			if watches := g.getIdleWatches(selector)[selector]; watches != nil {
+				delete(g.getIdleWatches(selector), selector)
 				for _, w := range watches {
 					w.isIdle, w.cursor = false, max(w.cursor, event.Revision-1)
 					g.schedule(w)
@@ -95,11 +107,12 @@ func (w *watchCall) remove(g *Gateway) {
 		return
 	}
 	w.isIdle, w.cursor = false, max(w.cursor, g.history.GetRevision())
-	watches := g.idleWatches[w.selector]
+	idleWatches := g.getIdleWatches(w.selector)
+	watches := idleWatches[w.selector]
 	if swapRemove(&watches, w.idleIndex).idleIndex = w.idleIndex; len(watches) > 0 {
-		g.idleWatches[w.selector] = watches
+		idleWatches[w.selector] = watches
 	} else {
-		delete(g.idleWatches, w.selector)
+		delete(idleWatches, w.selector)
 	}
 }
 
@@ -149,8 +162,9 @@ func (w *watchCall) readHistory(g *Gateway) {
 	if w.cursor = cursor; cursor < g.history.GetRevision() {
 		g.schedule(w)
 	} else if !w.isEnded {
-		w.isIdle, w.idleIndex = true, len(g.idleWatches[w.selector])
-		g.idleWatches[w.selector] = append(g.idleWatches[w.selector], w)
+		idleWatches := g.getIdleWatches(w.selector)
+		w.isIdle, w.idleIndex = true, len(idleWatches[w.selector])
+		idleWatches[w.selector] = append(idleWatches[w.selector], w)
 	}
 }
 
