@@ -14,7 +14,7 @@ import (
 const minFlushThresholdBytes = 24 << 20
 
 // getMaxBufferedBytes returns the size of the buffer at which Commit waits until a flush starts.
-func getMaxBufferedBytes(flushThresholdBytes int) int { return flushThresholdBytes / 3 * 5 }
+func getMaxBufferedBytes(flushThresholdBytes int) int { return 2 * flushThresholdBytes }
 
 // Lifetime tells when a store has been closed or has failed.
 type Lifetime interface {
@@ -55,6 +55,7 @@ type WriteBehindStore struct {
 	// flushing is nil between flushes.
 	active, flushing *delta
 	flushError       error
+	throttle         throttle
 	// flushStarted is closed and replaced by each flush.
 	flushStarted chan struct{}
 	// flushCount, the number of completed flushes, may be read without mutex.
@@ -145,6 +146,7 @@ func (s *WriteBehindStore) Flush() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.flushing, s.flushError = nil, err
+	s.throttle.lastFlushDuration = time.Since(s.throttle.flushStartedAt)
 	s.flushCount.Add(1)
 	return err
 }
@@ -162,6 +164,7 @@ func (s *WriteBehindStore) beginFlush() (*delta, error) {
 	s.flushStarted = make(chan struct{})
 	if s.active.committedEnd.Load() != 0 && s.flushError == nil {
 		s.active, s.flushing = next, s.active
+		s.throttle.flushStartedAt = time.Now()
 	}
 	return s.flushing, s.getFailureLocked()
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
 )
@@ -17,6 +19,8 @@ type writeBehindBatch struct {
 	// delta is nil between batches.
 	delta     *delta
 	positions []uint32
+	// initialBytes is the size of delta before the batch.
+	initialBytes int
 	// err is set for good if the delta has writes that no Commit may publish.
 	err error
 }
@@ -30,6 +34,7 @@ func (s *WriteBehindStore) NewBatch() Batch {
 		b.err = errAbandonedBatch
 	}
 	b.store, b.delta, b.positions = s, s.active.retain(), b.positions[:0]
+	b.initialBytes = b.delta.sizeBytes
 	return b
 }
 
@@ -63,10 +68,12 @@ func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
 
 func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
 	b.delta.indexRecords()
-	flushStarted, err := b.publish(appliedIndex)
+	flushStarted, maxWait, err := b.publish(appliedIndex)
 	b.delta.release()
-	if b.delta = nil; flushStarted != nil {
+	b.delta = nil
+	if maxWait > 0 {
 		select {
+		case <-time.After(maxWait):
 		case <-flushStarted:
 		case <-b.store.lifetime.Stopped():
 		}
@@ -74,13 +81,15 @@ func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
 	return err
 }
 
-// publish returns a channel if the writer must wait for the next flush.
-func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan struct{}, err error) {
+// publish returns for how long the writer must wait, unless flushStarted is closed earlier.
+func (b *writeBehindBatch) publish(
+	appliedIndex uint64,
+) (flushStarted <-chan struct{}, maxWait time.Duration, err error) {
 	s := b.store
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if err := cmp.Or(s.getFailureLocked(), b.err); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if b.delta != s.active {
 		b.moveTo(s.active)
@@ -90,13 +99,16 @@ func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan str
 	b.delta.committedKeyBytes.Store(b.delta.keyBytes)
 	b.delta.committedValueBytes.Store(uint64(b.delta.valueBytes))
 	flushThresholdBytes := s.getFlushThresholdBytes()
-	if b.delta.sizeBytes >= flushThresholdBytes {
-		wakeup.Notify(s.flushRequests)
+	if b.delta.sizeBytes < flushThresholdBytes {
+		return nil, 0, nil
 	}
-	if b.delta.sizeBytes >= getMaxBufferedBytes(flushThresholdBytes) {
-		flushStarted = s.flushStarted
+	wakeup.Notify(s.flushRequests)
+	if freeBytes := getMaxBufferedBytes(flushThresholdBytes) - b.delta.sizeBytes; freeBytes <= 0 {
+		maxWait = math.MaxInt64
+	} else if s.flushing != nil {
+		maxWait = s.throttle.computeDelay(b.delta.sizeBytes-b.initialBytes, freeBytes)
 	}
-	return flushStarted, nil
+	return s.flushStarted, maxWait, nil
 }
 
 // moveTo repeats the writes of a batch during which a flush began, which does not include them.
@@ -104,6 +116,7 @@ func (b *writeBehindBatch) moveTo(active *delta) {
 	flushed, positions, deletedRanges := b.delta, b.positions, *b.delta.deletedRanges.Load()
 	defer flushed.release()
 	b.delta, b.positions = active.retain(), nil
+	b.initialBytes = active.sizeBytes
 	for _, position := range positions {
 		if index := slices.IndexFunc(deletedRanges, func(r deletedRange) bool { return r.position == position }); index >= 0 {
 			active.deleteRange(deletedRanges[index].keyRange)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -111,6 +112,38 @@ func TestFlushIsRequestedAtTheThreshold(t *testing.T) {
 		}
 		require.Equal(t, expectedMiB, writtenMiB)
 	}
+}
+
+// slowStore takes flushDuration for each write.
+type slowStore struct {
+	*MemoryStore
+	flushDuration time.Duration
+}
+
+func (s slowStore) Write(uint64, func(Writer)) error {
+	time.Sleep(s.flushDuration)
+	return nil
+}
+
+func TestWriterThatOutrunsTheFlushesWaitsBrieflyAndOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flushDuration, flushCount = 400 * time.Millisecond, 6
+		store := NewWriteBehindStore(slowStore{NewMemoryStore(), flushDuration}, contextLifetime{t.Context()})
+		go store.Run(time.Hour)
+		value, writtenBytes, startedAt := make([]byte, 256<<10), 0, time.Now()
+		for time.Since(startedAt) < flushCount*flushDuration {
+			committedAt, batch := time.Now(), store.NewBatch()
+			batch.Set([]byte("key"), value)
+			require.NoError(t, batch.Commit(1))
+			if committedAt.Sub(startedAt) >= flushDuration { // Until then, the duration of a flush is unknown.
+				require.Less(t, time.Since(committedAt), flushDuration/20)
+			}
+			writtenBytes += len(value)
+			synctest.Wait()
+		}
+		require.Greater(t, writtenBytes, (flushCount+1)*minFlushThresholdBytes)
+		time.Sleep(2 * flushDuration)
+	})
 }
 
 // Write makes a MemoryStore a BaseStore.
