@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 type contextLifetime struct{ context.Context }
@@ -126,7 +128,7 @@ func (s slowStore) Write(uint64, func(Writer)) error {
 }
 
 func TestWriterThatOutrunsTheFlushesWaitsBrieflyAndOften(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const flushDuration, flushCount = 400 * time.Millisecond, 6
 		store := NewWriteBehindStore(slowStore{NewMemoryStore(), flushDuration}, contextLifetime{t.Context()})
 		go store.Run(time.Hour)
