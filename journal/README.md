@@ -10,6 +10,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [elections-and-recovery](elections-and-recovery.md): One exchange of statuses serves elections, admission and cold starts.
 - [cold-start](cold-start.md): A record on tmpfs and larger quorums let a cold start survive an old disk.
 - [crash-hint](crash-hint.md): Companion processes tell the peers of a crash before the kernel does.
+- [primary-placement](primary-placement.md): Each voter estimates its latency as the primary, which decides elections and transfers.
 - [idle-cell-and-stalls](idle-cell-and-stalls.md): Short stalls start no election, and an idle cell does little work.
 - [failover-tuning](failover-tuning.md): What each change gained on the way from the baseline to a fast failover.
 - [nonblocking-consensus](nonblocking-consensus.md): Consensus never waits for a disk.
@@ -292,7 +293,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [durability-6: `extract` and `restore` decided a dispute by chance](bug-durability-6-restore-decides-a-dispute.md)
 - [elections-1: a removed voter reported a clone](bug-elections-1-removed-voter-reports-a-clone.md)
 - [elections-2: a crash loop of the voter with the longest log blocks a cold start (open)](bug-elections-2-crash-loop-blocks-cold-start.md)
-- [examiner-1: `member transfer-primary NAME` to a damaged voter causes a storm of elections (open)](bug-examiner-1-named-transfer-to-a-damaged-voter.md)
+- [examiner-1: `member transfer-primary NAME` to a damaged voter caused a storm of elections](bug-examiner-1-named-transfer-to-a-damaged-voter.md)
 - [exhaustion-1: an overwrite did not end damage on the disk](bug-exhaustion-1-overwrite-does-not-end-damage.md)
 - [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
 - [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)

@@ -1,6 +1,6 @@
 # damaged-primary: a damaged and a diverged voter pass the role between them
 
-**Open.** One of 8,000 seeds found it. The cell kept committing and gave no wrong answer, but two voters never became ready.
+One of 8,000 seeds found it. The cell kept committing and gave no wrong answer, but two voters never became ready.
 
 ```sh
 go test ./internal/testing/sim -run TestTreeSeeds -sim.first 42679 -sim.count 1 -sim.trace   # at commit 2192c2b5
@@ -10,9 +10,15 @@ Of five voters, A and C need a snapshot, E has a damaged record, B has a diverge
 not install. After a second the role passes to B, which steps down within 5 ms because D and E report another checksum. E then wins the election again. D never
 becomes the primary, so A and C get no snapshot from an intact state.
 
-Two of 6,000 further seeds, 64076 and 65007 at commit `47b1ef7c`, also ended with voters that were not ready. Both have a voter with a diverged state, and are not diagnosed.
-In the first, two of five voters have diverged, each new primary steps down within 5 ms, and the cell has none. In the second, the primary of three voters has
-diverged, and the voter that could decide the dispute never installs a snapshot. They may be cases of known-20, in which the simulated operator does not act.
+**Fix.** Each voter counts its resignations over its checksum, until a majority has that checksum again, and adds one for a damaged state. The lowest count
+comes first in elections and transfers, so every voter gets a turn before any gets a second one. Test: `TestIntactVoterFollowsADamagedAndADivergedPrimary`.
 
-No gateway takes part. The rules that choose the next primary are those of `65b3af6`, but the schedule has not been repeated on that release, and the
-README's remedy has not been tried on it.
+Two of 6,000 further seeds at commit `47b1ef7c` also ended with voters that were not ready. We expected the same cause, but each had its own.
+
+**Seed 64076.** Two of five voters had diverged, and two correct ones lacked the disputed entries. A primary resigns 100 ms after two voters have disputed its state.
+For a new primary that time had long passed, so each resigned within 5 ms, before the lagging voters could answer its first append. The third correct voter
+therefore never found a confirmation. A primary now also waits for 200 ms and four round trips after its first commit. Test: `TestNewPrimaryReplicatesBeforeItResignsOverDisputes`.
+
+**Seed 65007.** The primary of three voters had diverged. The voter that could decide the dispute had the last entry that the primary had truncated, but its
+acknowledgement was lost. The primary therefore sent a snapshot, which nobody confirmed, although the log would have sufficed. A heartbeat already names the last truncated
+entry, and a voter that has it now acknowledges it. Test: `TestVoterWithTheLastTruncatedEntryNeedsNoSnapshot`.

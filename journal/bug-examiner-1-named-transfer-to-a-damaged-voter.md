@@ -1,4 +1,4 @@
-# examiner-1: `member transfer-primary NAME` to a damaged voter causes a storm of elections (open)
+# examiner-1: `member transfer-primary NAME` to a damaged voter caused a storm of elections
 
 **Who found it.** The tester `examiner`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The damaged voter transfers the role back, as in [migrations-2](bug-migrations-2-removal-of-the-only-intact-voter.md). That fix covers only a successor that the request does not name.
 
-**No fix was tried.** `administerMember` could refuse a named voter for which `IsAvoidedSuccessor` holds.
+**Fix.** An intact primary refuses every successor that reports a damaged or disputed state, whether the request names it or not.
 
-**Test.** `TestNamedTransferToADamagedVoterIsRefused` in the simulation is the expected failure.
+**Test.** `TestNamedTransferToADamagedVoterIsRefused` in the simulation.

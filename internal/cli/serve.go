@@ -64,7 +64,9 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of this replica's data (required)")
 	flags.StringVar(&config.Role, "role", server.RoleVoter,
 		"`role`: voter, or gateway for a member that follows the log and serves clients without a vote")
-	flags.StringVar(&config.Zone, "zone", "", "`name` of this member's zone; gateways prefer a parent in their own")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of this member's zone or region; members and clients prefer peers in their own")
+	flags.Int32Var(&config.PrimaryPriority, "primary-priority", 0,
+		"the healthy voter with the highest `number` is the primary; among equals, the fastest")
 	flags.StringVar(&f.peers, "peers", "", "`NAME=HOST:PORT,...` of every voter, and of this member (required)")
 	flags.StringVar(&config.ClientAddress, "listen-client", "127.0.0.1:7401", "`address` for the Go client and the CLI")
 	flags.StringVar(&config.HTTPAddress, "listen-http", "127.0.0.1:7501", "`address` of the HTTP API, metrics and status page")

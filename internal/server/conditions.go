@@ -23,6 +23,7 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 		machine.AddConditions(status)
 	}
 	addAddresses(status, s.service.GetHello().MemberDirectory)
+	addZoneCondition(status)
 	s.addSubscribers(status)
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)

@@ -38,6 +38,8 @@ type Config struct {
 	DataDirectory string
 	// Role, if empty, is RoleVoter. Zone can be empty.
 	Role, Zone string
+	// PrimaryPriority orders the healthy voters as primaries, the highest first.
+	PrimaryPriority int32
 	// Peers maps every replica's name, this one included, to its peer address. A gateway with a PeerAddress can omit itself.
 	Peers map[string]string
 	// PeerAddress, if empty, is this replica's address in Peers.
@@ -128,6 +130,8 @@ func (c *Config) validateRole() error {
 	switch {
 	case c.Role != "" && c.Role != RoleVoter && c.Role != RoleGateway:
 		return fmt.Errorf("--role is %q, expected %s or %s", c.Role, RoleVoter, RoleGateway)
+	case c.Role == RoleGateway && c.PrimaryPriority != 0:
+		return fmt.Errorf("--primary-priority is %d, but a gateway cannot be the primary", c.PrimaryPriority)
 	case c.Role == RoleGateway && isListed && len(c.Peers) == 1:
 		return errors.New("--peers lists only this gateway, expected the voters too")
 	case isListed:

@@ -79,6 +79,7 @@ func (e *engine) openVoter(record continuity.Store, confirmations replica.Confir
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
+			Zone: s.config.Zone, PrimaryPriority: s.config.PrimaryPriority,
 			GetWallTime: func(reading time.Duration) time.Time {
 				return time.Now().Add(reading - s.config.Environment.ReadClock())
 			},

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
-	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -17,8 +16,6 @@ import (
 // Administration is an operator's request in progress on the primary.
 type Administration struct {
 	Request *wire.Administer
-	// IsAvoidedSuccessor may be nil. It excludes voters from the choice of a successor that Request does not name.
-	IsAvoidedSuccessor func(raftID uint64) bool
 	// sawMember distinguishes a finished removal from a misspelled name.
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
@@ -64,7 +61,7 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 		if n.progress.term > request.Term {
 			return true, nil
 		}
-		return n.transferToAnySuccessor(operation)
+		return n.transferToAnySuccessor()
 	case member == nil && request.Action == wire.Administer_REMOVE_MEMBER && operation.sawMember:
 		return !n.configuration.IsJoint(), nil
 	case member == nil:
@@ -102,7 +99,7 @@ func (n *Node) administerMember(operation *Administration, member *peerwire.Memb
 	request := operation.Request
 	switch request.Action {
 	case wire.Administer_REMOVE_MEMBER:
-		return n.removeMember(operation, member)
+		return n.removeMember(member)
 	case wire.Administer_REPLACE_MEMBER:
 		if member.PeerAddress == request.PeerAddress {
 			return true, nil
@@ -111,7 +108,7 @@ func (n *Node) administerMember(operation *Administration, member *peerwire.Memb
 			return true, failure
 		}
 		if member.Name == n.options.Name {
-			return n.transferToAnySuccessor(operation)
+			return n.transferToAnySuccessor()
 		}
 		return n.setMemberAddress(member, request.PeerAddress)
 	case wire.Administer_TRANSFER_PRIMARY:
@@ -158,7 +155,7 @@ func (n *Node) setMemberAddress(member *peerwire.Member, address string) (bool, 
 	return false, nil
 }
 
-func (n *Node) removeMember(operation *Administration, member *peerwire.Member) (bool, *wire.Error) {
+func (n *Node) removeMember(member *peerwire.Member) (bool, *wire.Error) {
 	remaining := slices.DeleteFunc(raftconfig.ListVoterIDs(n.configuration.Membership), func(raftID uint64) bool {
 		return raftID == member.VoterId
 	})
@@ -168,7 +165,7 @@ func (n *Node) removeMember(operation *Administration, member *peerwire.Member) 
 	}
 	if member.Name == n.options.Name {
 		// The gateway resends the request to the successor.
-		return n.transferToAnySuccessor(operation)
+		return n.transferToAnySuccessor()
 	}
 	if n.canChangeConfiguration() && !n.configuration.IsJoint() {
 		n.proposeConfiguration(n.listMembersExcept(member.Name),
@@ -186,19 +183,26 @@ func (n *Node) checkStop(member *peerwire.Member) *wire.Error {
 	return nil
 }
 
-func (n *Node) transferToAnySuccessor(operation *Administration) (bool, *wire.Error) {
-	successor := n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
-		return operation.IsAvoidedSuccessor == nil || !operation.IsAvoidedSuccessor(raftID)
-	})
-	if successor == 0 && n.CanTransfer() {
+func (n *Node) transferToAnySuccessor() (bool, *wire.Error) {
+	successor := n.chooseSuccessor()
+	if n.wouldReturnRole(successor) {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must have an intact state, and every other healthy voter is damaged")
 	}
 	return n.transferTo(successor)
 }
 
+// wouldReturnRole reports whether the backup raftID has a damaged or disputed state, and this primary has not.
+func (n *Node) wouldReturnRole(raftID uint64) bool {
+	backup := n.leadership.followers[raftID]
+	return backup != nil && backup.load.StateFaultCount > 0 && n.election.stateFaultCount == 0
+}
+
 func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {
 	if !n.isDependable(successor) {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must be a reachable, caught-up voter")
+	}
+	if n.wouldReturnRole(successor) {
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must have an intact state, and that of the named voter is damaged")
 	}
 	n.StartTransfer(successor)
 	return false, nil

@@ -31,7 +31,7 @@ func (n *Node) findIdleVoter() string {
 	for _, source := range n.directory.Peers() {
 		status := n.directory.GetCurrentStatus(source)
 		isHealthy := status.GetElecting() && status.Phase == peerwire.Phase_PHASE_CAUGHT_UP && !status.Lagging
-		if isHealthy && n.configuration.IsVoter(source.RaftID) &&
+		if isHealthy && status.FasterVoterCount <= n.location.survey.FasterVoterCount && n.configuration.IsVoter(source.RaftID) &&
 			status.ConnectionCount < n.election.connectionCount/4 {
 			return source.Name
 		}

@@ -39,8 +39,7 @@ func (n *Node) skipDelivered(entries []*raftpb.Entry) []*raftpb.Entry {
 }
 
 // maybeDeliverUnsynced requires a delivered entry of the current term. That term is then durable, and no pending write
-// replaces an entry. A disk that is slow throughout gets no help, so that its replica lags and passes on the primary
-// role.
+// replaces an entry. A disk that is slow throughout gets no help, so that its replica lags.
 func (n *Node) maybeDeliverUnsynced() {
 	progress := &n.progress
 	if n.rejoin.Delivered().Term != progress.term || progress.appliedIndex < n.delivery.snapshotIndex ||

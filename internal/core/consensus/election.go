@@ -29,7 +29,7 @@ type ElectionTimes struct {
 
 // election decides when to campaign and when to release votes.
 //
-// Replicas without a primary exchange log positions first, and the least loaded of those whose log
+// Replicas without a primary exchange log positions first, and the best by electorate.Load of those whose log
 // can win campaigns. The others follow in rank order, one election timeout apart, in case it cannot reach a majority.
 type election struct {
 	// promiseUntil is the end of the latest master lease that this replica may have supported.
@@ -55,10 +55,14 @@ type election struct {
 	// quorumWriteLatency is from the latest electorate that held a trusted quorum. Votes and commits take that long.
 	quorumWriteLatency time.Duration
 
+	// transferBackoff is from the transfer that has started this election.
+	transferBackoff time.Duration
+
 	notBefore, campaignAt time.Duration
 	attemptCount          int
 	resignedUntil         time.Duration
 	connectionCount       uint32
+	stateFaultCount       uint32
 	hasCrashHint          bool
 	retiring              bool
 	times                 ElectionTimes
@@ -84,7 +88,7 @@ func (n *Node) deferCampaign() {
 func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
-	e.times, e.hasCrashHint, e.supersededID = ElectionTimes{}, false, 0
+	e.times, e.hasCrashHint, e.supersededID, e.transferBackoff = ElectionTimes{}, false, 0, 0
 }
 
 func (n *Node) enterTerm(term uint64) {

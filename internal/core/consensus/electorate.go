@@ -17,8 +17,14 @@ func (n *Node) SetConnectionCount(connectionCount uint32) {
 	}
 }
 
+// SetStateFaultCount sets peerwire.PeerStatus.StateFaultCount.
+func (n *Node) SetStateFaultCount(count uint32) { n.election.stateFaultCount = count }
+
 func (n *Node) getOwnLoad() electorate.Load {
-	return electorate.Load{IsLagging: n.IsLagging(), ConnectionCount: n.election.connectionCount}
+	return electorate.Load{
+		StateFaultCount: n.election.stateFaultCount, IsLagging: n.IsLagging(), Priority: n.options.PrimaryPriority,
+		FasterVoterCount: n.location.survey.FasterVoterCount, ConnectionCount: n.election.connectionCount,
+	}
 }
 
 func (n *Node) isElecting() bool {

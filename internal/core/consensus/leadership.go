@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
@@ -34,6 +35,9 @@ type leadership struct {
 	needsCommitRecord bool
 	// transferDeadline is not 0 during a leadership transfer.
 	transferDeadline time.Duration
+	// isPlacementTransfer says that maybeTransferToBetterVoter has started that transfer.
+	isPlacementTransfer bool
+	hysteresis          placement.Hysteresis
 
 	// activeAt is the time of the latest RecordActivity.
 	activeAt time.Duration
@@ -99,7 +103,7 @@ func (n *Node) updateRole(isLeader bool) {
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
 		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
-		idleVoter: n.findIdleVoter(),
+		idleVoter: n.findIdleVoter(), hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff},
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()

@@ -3,6 +3,8 @@ package consensus
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
@@ -43,6 +45,7 @@ func (n *Node) startRound() {
 	lease.latestRound = max(RoundID(n.now), lease.latestRound+1)
 	idleDelay := n.options.Timing.GetIdleDelay(n.now - n.leadership.activeAt)
 	n.nextTick = n.now + n.options.Timing.HeartbeatInterval + idleDelay
+	n.location.recordHeartbeat(idleDelay, n.now)
 	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
 		follower.isStalled = !progress.IsReplicating ||
 			progress.Match == follower.match && progress.Match < n.progress.last.Index
@@ -114,11 +117,14 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *peerwire.Heartbeat) {
 	n.election.heldVotes = nil
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
 	n.progress.replicatedIndex = heartbeat.ReplicatedIndex
+	n.location.recordHeartbeat(time.Duration(heartbeat.IdleDelayNs), n.now)
 	n.trustPrimary(sender, heartbeat)
+	n.maybeAcknowledgeTruncatedEntry(sender, heartbeat)
 	n.send(sender, &peerwire.PeerMessage{HeartbeatReply: &peerwire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
-		PeakGapNs: int64(n.detector.GetExpectedGap()),
+		PeakGapNs: int64(n.detector.GetExpectedGap()), StateFaultCount: n.election.stateFaultCount,
+		PrimaryPriority: n.options.PrimaryPriority, FasterVoterCount: n.location.survey.FasterVoterCount,
 	}})
 }
 
@@ -145,6 +151,21 @@ func (n *Node) findTruncatedCommitIndex(truncated *peerwire.LogPosition) uint64 
 	return n.progress.last.Index
 }
 
+// maybeAcknowledgeTruncatedEntry answers the empty append after heartbeat.Truncated that the primary no longer sends
+// once it has missed an acknowledgement. Its snapshot is then needless, and is never installed if its state is disputed.
+func (n *Node) maybeAcknowledgeTruncatedEntry(primary *peer, heartbeat *peerwire.Heartbeat) {
+	truncated := heartbeat.Truncated
+	if truncated.GetIndex() <= heartbeat.MatchIndex || truncated.Term != heartbeat.Term {
+		return
+	}
+	if term, err := n.log.Term(truncated.Index); err == nil && term == truncated.Term {
+		n.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(primary.RaftID), To: &heartbeat.To, Term: &heartbeat.Term,
+			Index: &truncated.Index, LogTerm: &truncated.Term,
+		})
+	}
+}
+
 // verifyMatch checks that the log still holds the last entry that this Raft ID acknowledged to the
 // primary, which the library takes on trust. It returns the index that the heartbeat may commit.
 func (n *Node) verifyMatch(heartbeat *peerwire.Heartbeat) (commitIndex uint64, isIntact bool) {
@@ -169,7 +190,10 @@ func (n *Node) receiveHeartbeatReply(sender *peer, message *peerwire.PeerMessage
 		return
 	}
 	follower.answeredRound, follower.repliedAt, follower.caughtUp = RoundID(reply.Round), n.awake, reply.CaughtUp
-	follower.load = electorate.Load{IsLagging: reply.Lagging, ConnectionCount: reply.ConnectionCount}
+	follower.load = electorate.NewLoad(reply)
+	if reply.Damaged { // 65b3af6 sends no count.
+		follower.load.StateFaultCount = max(reply.StateFaultCount, 1)
+	}
 	follower.peakGap = time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
 	if follower.isStalled && n.now >= follower.nextRetry {

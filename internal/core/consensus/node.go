@@ -7,6 +7,7 @@
 //
 //   - recovery: disk trust, the rejoin, incarnations and the trusted quorum
 //   - electorate: the order of the candidates
+//   - placement: the speed of each voter as the primary
 //   - detector: the silence timeout
 //   - directory: the addresses and the latest statuses of the peers
 //   - raftconfig: the membership, and majorities of its voters
@@ -61,7 +62,10 @@ type Effects interface {
 
 // Options are the operator's settings for one replica.
 type Options struct {
-	Name string
+	// Zone can be empty.
+	Name, Zone string
+	// PrimaryPriority orders the healthy voters as primaries, the highest first.
+	PrimaryPriority int32
 	// Peers maps each replica's name to its peer address. Stored membership overrides it.
 	Peers  map[string]string
 	Timing Timing
@@ -121,6 +125,7 @@ type Node struct {
 	detector      detector.Detector
 	following     following
 	election      election
+	location      location
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
@@ -147,6 +152,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		restored:          decodeRestoredConfiguration(stored),
 	}
 	n.detector = detector.New(options.Timing)
+	n.location.survey.Zone, n.location.startedAt = options.Zone, now
 	n.logCache = logcache.New(stored.Log, effects.ReadLog)
 	n.election.promiseUntil = now + MaxMasterLease
 	n.election.notBefore = n.election.promiseUntil
@@ -215,6 +221,8 @@ func (n *Node) Step(name string, message *peerwire.PeerMessage) {
 		n.receiveHeartbeat(sender, message.Heartbeat)
 	case message.HeartbeatReply != nil:
 		n.receiveHeartbeatReply(sender, message)
+	case message.LinkProbe != nil:
+		sender.State.link.RecordProbe(message.LinkProbe, n.location.startedAt, n.now, n.getProbeInterval())
 	}
 }
 
@@ -242,7 +250,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *peerwire.Pee
 			Incarnation: encoded.Incarnation, Superseded: encoded.Raft.Fences,
 		})
 	case raftpb.MsgTimeoutNow:
-		n.receiveTransfer(message)
+		n.receiveTransfer(message, time.Duration(encoded.Raft.TransferBackoffNs))
 	case logSuffixType:
 		n.receiveLogSuffix(message)
 	default: // No replica sends other types.
@@ -286,6 +294,7 @@ func (n *Node) Flush() {
 	n.logCache.RemoveObsoleteReads(n.awake)
 	n.measureLag()
 	n.checkSilence()
+	n.maybeSendProbes()
 	n.releaseVotes()
 	n.maybeCampaign()
 	n.drainRaft()

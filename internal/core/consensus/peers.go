@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus/directory"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -21,6 +22,7 @@ type peerState struct {
 	awaitedStatus *peerwire.PeerStatus
 	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.
 	downUntil time.Duration
+	link      placement.Link
 }
 
 func (n *Node) learnMembership(membership *peerwire.Membership) {

@@ -111,6 +111,10 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 			encoded.Raft.CandidateNonce, encoded.Raft.Fences = n.nonce, n.listSupersededToRequest()
 		case raftpb.MsgVoteResp:
 			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.superseded.ListMessages()
+		case raftpb.MsgTimeoutNow:
+			if l := n.leadership; l != nil && l.isPlacementTransfer {
+				encoded.Raft.TransferBackoffNs = int64(l.hysteresis.Backoff)
+			}
 		default:
 			encoded.Raft.DiskTrust = n.rejoin.GetDiskTrust()
 		}
@@ -169,7 +173,7 @@ func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress := &n.progress
 	latency := min(n.awake.Sub(progress.writeProgressAt), 2*n.getDiskStallTimeout())
 	progress.writeLatency = timing.SmoothEstimate(progress.writeLatency, latency)
-	progress.writeProgressAt = n.awake
+	progress.writeProgressAt, n.location.writeLatency = n.awake, latency
 	progress.pendingWriteCount -= len(messages)
 	for _, message := range messages {
 		progress.appliedIndex = max(progress.appliedIndex, message.GetSnapshot().GetMetadata().GetIndex())

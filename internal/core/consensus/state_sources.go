@@ -37,7 +37,7 @@ func (n *Node) HasMajorityWithout(excludedID uint64) bool {
 	})
 }
 
-// FindReplicatingBackup returns, on the primary, the Raft ID of the least loaded healthy voter that needs no
+// FindReplicatingBackup returns, on the primary, the Raft ID of the best healthy voter that needs no
 // snapshot and satisfies isEligible, or 0.
 func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64 {
 	return n.chooseEligibleSuccessor(func(raftID uint64, progress raftadapter.Progress) bool {

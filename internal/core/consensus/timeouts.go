@@ -24,7 +24,7 @@ const (
 	diskStallTimeout   = time.Second
 	commitStallTimeout = 3 * time.Second
 	applyStallTimeout  = 5 * time.Second
-	// slowDiskLatency is the mean write time above which a lagging primary transfers its role.
+	// slowDiskLatency is the mean write time above which a replica applies only the entries that it has synced.
 	slowDiskLatency = 250 * time.Millisecond
 	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy,
 	// after the backups have noticed its silence.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
@@ -18,7 +20,7 @@ func (n *Node) Retire() {
 // CanTransfer reports whether the replica is a primary with a healthy backup to take over.
 func (n *Node) CanTransfer() bool { return n.leadership != nil && n.chooseSuccessor() != 0 }
 
-// chooseSuccessor returns the least loaded healthy voter, or 0.
+// chooseSuccessor returns the best healthy voter by electorate.Load, or 0.
 func (n *Node) chooseSuccessor() uint64 {
 	return n.chooseEligibleSuccessor(func(uint64, raftadapter.Progress) bool { return true })
 }
@@ -49,28 +51,23 @@ func (n *Node) StartTransfer(successor uint64) {
 func (n *Node) continueTransfer() {
 	l := n.leadership
 	if l.transferDeadline != 0 && n.now >= l.transferDeadline {
-		l.transferDeadline = 0
+		if l.isPlacementTransfer {
+			l.hysteresis.RecordAbort()
+		}
+		l.transferDeadline, l.isPlacementTransfer = 0, false
 		n.raft.AbortTransfer()
 	}
-	if n.election.retiring || n.hasSlowDisk() {
+	if n.election.retiring {
 		n.StartTransfer(n.chooseSuccessor())
 	}
 }
 
-// hasSlowDisk reports whether the primary's log writes make it lag while a quorum of backups keeps up.
-func (n *Node) hasSlowDisk() bool {
-	return n.progress.writeLatency > slowDiskLatency && n.IsLagging() &&
-		n.configuration.Voters.HasQuorum(func(raftID uint64) bool {
-			return raftID != n.identity.RaftId && n.isHealthy(raftID) && !n.leadership.followers[raftID].load.IsLagging
-		})
-}
-
-func (n *Node) receiveTransfer(message *raftpb.Message) {
+func (n *Node) receiveTransfer(message *raftpb.Message, backoff time.Duration) {
 	if !n.IsCaughtUp() || n.declinesCandidacy() || message.GetTerm() != n.progress.term {
 		return
 	}
 	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
-	n.election.promiseUntil = n.now
+	n.election.promiseUntil, n.election.transferBackoff = n.now, backoff
 	n.raft.AcceptTransfer(message)
 	n.drainRaft()
 }

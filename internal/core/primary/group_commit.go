@@ -68,9 +68,11 @@ func (p *Proposer) Propose(isWithheld bool) {
 		isDue := areBatchesDue && selected.sumBytes() > 0 ||
 			(p.isStampDue() || p.isUpgradeDue()) && p.node.CountUncommitted() == 0
 		if !isDue || !p.proposeEntry(selected) {
-			return
+			break
 		}
 	}
+	a := &term.admission
+	p.node.ReportWriteBacklog(len(a.waitingCountByNonce) > 0, a.queues[classLarge].admittedBytes > 0)
 }
 
 func (p *Proposer) proposeEntry(selected selection) bool {

@@ -22,6 +22,7 @@ const (
 // connection. It has an effect only within the grace period after an election or an outage, so that a flood of
 // connections does not by itself delay any expiry.
 func (p *Proposer) ReportConnectionBacklog() {
+	p.node.ReportConnectionFlood()
 	if p.term == nil || defect.IsEnabled(defect.IgnoreConnectionBacklog) {
 		return
 	}

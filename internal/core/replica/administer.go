@@ -28,7 +28,7 @@ func (c *Core) Administer(request *wire.Administer, done func(*wire.Response)) {
 	c.primary.operations = append(
 		c.primary.operations,
 		&operation{
-			consensus.Administration{Request: request, IsAvoidedSuccessor: c.wouldReturnRole},
+			consensus.Administration{Request: request},
 			c.now + router.CallTimeout,
 			done,
 		},

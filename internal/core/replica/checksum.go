@@ -19,6 +19,8 @@ type majorityChecksum struct {
 	pending    *peerwire.StateChecksum
 	report     *peerwire.StateChecksum
 	reportedAt time.Duration
+	// resignationCount covers the resignations over the checksum since it last equaled a published one.
+	resignationCount uint32
 }
 
 // agreement is the latest comparison with one backup.
@@ -76,9 +78,12 @@ func (c *Core) maybeResignOverChecksum() {
 		return
 	}
 	// Two voters are no majority of five, but they can confirm each other, and so the snapshots for the rest.
+	// A new primary first lets the lagging voters reach the disputed entries, because they may confirm its state.
 	p.isDisputed = p.isDisputed ||
-		len(f.disputeByPeer) >= 2 && c.applied.HoldsOutput() && c.now-c.applied.HeldSince() > checksumReportInterval
+		len(f.disputeByPeer) >= 2 && c.applied.HoldsOutput() && c.now-c.applied.HeldSince() > checksumReportInterval &&
+			c.position.Term == p.term && c.now-c.ElectionTimes().FirstCommit > 4*c.ReportDelay()
 	if p.isDisputed && c.position.Term == p.term {
+		c.checksums.resignationCount++
 		c.Resign("other voters have another state checksum")
 	}
 }
@@ -91,7 +96,9 @@ func (c *Core) verifyChecksum(published *peerwire.StateChecksum) {
 	if h.pending == nil || h.pending.Index > c.position.Index {
 		return
 	}
-	if own, found := c.applied.FindChecksum(h.pending.Index); found && own != h.pending.Checksum {
+	if own, found := c.applied.FindChecksum(h.pending.Index); found && own == h.pending.Checksum {
+		h.resignationCount = 0
+	} else if found {
 		c.ReportDataLoss(
 			"the state checksum at index %d is %016x; a majority has %016x",
 			h.pending.Index,

@@ -168,6 +168,7 @@ func (c *Core) Flush() {
 	c.exchangeChecksums()
 	c.maybeSaveDisputes()
 	c.maybeResignOverChecksum()
+	c.reportStateFaults()
 	c.maybeTransferOverDamage()
 	c.updateRole()
 	if c.isServingPrimary() {

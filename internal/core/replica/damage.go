@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"math"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -65,18 +64,13 @@ func (c *Core) findIntactBackup() uint64 {
 	return c.FindReplicatingBackup(func(raftID uint64) bool { return c.primary.scrubByDamagedID[raftID] == 0 })
 }
 
-// wouldReturnRole reports whether the backup raftID is damaged while this primary is intact.
-func (c *Core) wouldReturnRole(raftID uint64) bool {
-	return c.damage.cause == nil && c.primary.scrubByDamagedID[raftID] != 0
-}
-
-// SetConnectionCount reports the number of client connections, by which candidates are ranked. A damaged replica
-// ranks last until it has caught up: it cannot transfer the role before that, so two of them could win in turn.
-func (c *Core) SetConnectionCount(connectionCount uint32) {
-	if c.damage.cause != nil && !c.IsCaughtUp() {
-		connectionCount = math.MaxUint32
+// reportStateFaults makes a voter with a damaged or disputed state the last choice for the primary.
+func (c *Core) reportStateFaults() {
+	faultCount := c.checksums.resignationCount
+	if c.damage.cause != nil {
+		faultCount++
 	}
-	c.Node.SetConnectionCount(connectionCount)
+	c.SetStateFaultCount(faultCount)
 }
 
 func (c *Core) maybeTransferOverDamage() {

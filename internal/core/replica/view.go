@@ -8,7 +8,7 @@ func (c *Core) updateView() {
 	view := router.View{
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
 		LeaseClock: c.proposer.GetLeaseClock(), CreditBytes: c.proposer.GetCreditBytes(), Membership: c.Membership(),
-		StateFormat: c.proposer.GetStateFormat(),
+		StateFormat: c.proposer.GetStateFormat(), Distances: c.Distances(),
 	}
 	view.Stale = view.Lagging && c.IsStale()
 	if c.avoidsOwnState() && c.primary == nil {

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // confirmerSet chooses the voters that a gateway asks for their terms, and counts their replies.
 //
-// Backups exchange no other messages, so a gateway asks only as many as a majority needs. The order of preference
-// is symmetric: two backups ask each other, and one frame carries a request and a reply.
+// Backups exchange no other messages, so a gateway asks only as many as a majority needs. It prefers near and
+// fast voters. Among those the order is symmetric: two backups ask each other, and one frame carries a request and a reply.
 type confirmerSet struct {
 	// candidates are the voters other than the primary, the preferred first. That is the local replica, if it votes.
 	candidates []confirmer
@@ -50,8 +51,17 @@ func newConfirmerSet(ownName string, view View, previousPrimary string) confirme
 		}
 	}
 	set.requiredCount = (len(set.candidates) + 1) / 2
-	slices.SortFunc(set.candidates, func(a, b confirmer) int { return cmp.Compare(a.rank^ownIndex, b.rank^ownIndex) })
+	for index := range set.candidates {
+		set.candidates[index].rank ^= ownIndex
+	}
+	set.sortCandidates(view.Distances)
 	return set
+}
+
+func (s *confirmerSet) sortCandidates(distances *placement.Distances) {
+	slices.SortFunc(s.candidates, func(a, b confirmer) int {
+		return cmp.Or(cmp.Compare(distances.GetDistance(a.name), distances.GetDistance(b.name)), a.rank-b.rank)
+	})
 }
 
 // sendRequests calls send for each candidate that gets the request with sequence. A late candidate does not count,

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -67,6 +68,8 @@ type View struct {
 	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.
 	Membership *peerwire.Membership
+	// Distances, which can be nil, orders the confirmers of reads.
+	Distances *placement.Distances
 
 	// IsSubscriber says that the member is outside the Raft configuration. It then relays only priority requests.
 	IsSubscriber bool
@@ -171,6 +174,8 @@ func (r *Router) SetView(view View) {
 	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
 		r.reader.confirmers = newConfirmerSet(r.name, view, r.target.Primary)
 		r.restartReads()
+	} else if view.Distances != r.target.Distances {
+		r.reader.confirmers.sortCandidates(view.Distances)
 	}
 	if view.Primary != r.target.Primary || view.Term != r.target.Term {
 		r.routedSince = r.now

@@ -149,7 +149,8 @@ type PeerMessage struct {
 	HeartbeatReply *HeartbeatReply `protobuf:"bytes,5,opt,name=heartbeat_reply,json=heartbeatReply,proto3" json:"heartbeat_reply,omitempty"`
 	Status         *PeerStatus     `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
 	// Asks the coordinator to form the cell.
-	Initialize *Genesis `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
+	Initialize *Genesis   `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
+	LinkProbe  *LinkProbe `protobuf:"bytes,120,opt,name=link_probe,json=linkProbe,proto3" json:"link_probe,omitempty"`
 	// From a gateway to the primary.
 	CommandBatch       []byte                `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
 	CommandsDeferrable bool                  `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
@@ -266,6 +267,13 @@ func (x *PeerMessage) GetStatus() *PeerStatus {
 func (x *PeerMessage) GetInitialize() *Genesis {
 	if x != nil {
 		return x.Initialize
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetLinkProbe() *LinkProbe {
+	if x != nil {
+		return x.LinkProbe
 	}
 	return nil
 }
@@ -1418,9 +1426,11 @@ type RaftMessage struct {
 	DiskTrust DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	// In a vote request: one for each voter that is not verified, if the candidate hears from all voters.
 	// In a vote: those of the requests that the sender has granted, until it has the entries of those elections.
-	Fences        []*Fence `protobuf:"bytes,22,rep,name=fences,proto3" json:"fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fences []*Fence `protobuf:"bytes,22,rep,name=fences,proto3" json:"fences,omitempty"`
+	// In a transfer: how much longer than usual a better voter must exist before the receiver transfers the role again.
+	TransferBackoffNs int64 `protobuf:"varint,120,opt,name=transfer_backoff_ns,json=transferBackoffNs,proto3" json:"transfer_backoff_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -1542,6 +1552,13 @@ func (x *RaftMessage) GetFences() []*Fence {
 		return x.Fences
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetTransferBackoffNs() int64 {
+	if x != nil {
+		return x.TransferBackoffNs
+	}
+	return 0
 }
 
 // Fence says that raft_id has had an unverified start after its incarnations up to the position superseded.
@@ -2043,8 +2060,11 @@ type HeartbeatReply struct {
 	CaughtUp bool           `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	Applied  *StateChecksum `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// As in PeerStatus; they select the successor of a planned stop.
-	Lagging         bool   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	ConnectionCount uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	Lagging          bool   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	ConnectionCount  uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	StateFaultCount  uint32 `protobuf:"varint,120,opt,name=state_fault_count,json=stateFaultCount,proto3" json:"state_fault_count,omitempty"`
+	PrimaryPriority  int32  `protobuf:"zigzag32,121,opt,name=primary_priority,json=primaryPriority,proto3" json:"primary_priority,omitempty"`
+	FasterVoterCount uint32 `protobuf:"varint,122,opt,name=faster_voter_count,json=fasterVoterCount,proto3" json:"faster_voter_count,omitempty"`
 	// The longest recent gap between heartbeats that the sender has seen.
 	PeakGapNs    int64  `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -2134,6 +2154,27 @@ func (x *HeartbeatReply) GetConnectionCount() uint32 {
 	return 0
 }
 
+func (x *HeartbeatReply) GetStateFaultCount() uint32 {
+	if x != nil {
+		return x.StateFaultCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetPrimaryPriority() int32 {
+	if x != nil {
+		return x.PrimaryPriority
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetFasterVoterCount() uint32 {
+	if x != nil {
+		return x.FasterVoterCount
+	}
+	return 0
+}
+
 func (x *HeartbeatReply) GetPeakGapNs() int64 {
 	if x != nil {
 		return x.PeakGapNs
@@ -2190,6 +2231,112 @@ func (x *HeartbeatReply) GetGatewayConnectionCount() uint32 {
 	return 0
 }
 
+// LinkProbe measures the round trip between two voters. Each sends one to every other, about every 100 ms.
+type LinkProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's clock.
+	SentAtNs int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
+	// sent_at_ns of the receiver's first probe since the sender's previous one, or 0, and the time since its arrival.
+	EchoSentAtNs int64  `protobuf:"varint,2,opt,name=echo_sent_at_ns,json=echoSentAtNs,proto3" json:"echo_sent_at_ns,omitempty"`
+	EchoDelayNs  int64  `protobuf:"varint,3,opt,name=echo_delay_ns,json=echoDelayNs,proto3" json:"echo_delay_ns,omitempty"`
+	Zone         string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	// As in PeerStatus.
+	ConnectionCount uint32 `protobuf:"varint,5,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// The duration of the sender's slower log writes.
+	WriteLatencyNs int64 `protobuf:"varint,6,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
+	// The latency of a write if the sender were the primary, and the part of it that is propagation; 0 if unknown.
+	LatencyNs     int64 `protobuf:"varint,7,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"`
+	PathLatencyNs int64 `protobuf:"varint,8,opt,name=path_latency_ns,json=pathLatencyNs,proto3" json:"path_latency_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkProbe) Reset() {
+	*x = LinkProbe{}
+	mi := &file_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkProbe) ProtoMessage() {}
+
+func (x *LinkProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkProbe.ProtoReflect.Descriptor instead.
+func (*LinkProbe) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LinkProbe) GetSentAtNs() int64 {
+	if x != nil {
+		return x.SentAtNs
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetEchoSentAtNs() int64 {
+	if x != nil {
+		return x.EchoSentAtNs
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetEchoDelayNs() int64 {
+	if x != nil {
+		return x.EchoDelayNs
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *LinkProbe) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetWriteLatencyNs() int64 {
+	if x != nil {
+		return x.WriteLatencyNs
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetLatencyNs() int64 {
+	if x != nil {
+		return x.LatencyNs
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetPathLatencyNs() int64 {
+	if x != nil {
+		return x.PathLatencyNs
+	}
+	return 0
+}
+
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
 type ChecksumReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2203,7 +2350,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2362,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2375,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -2262,7 +2409,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2421,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2434,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -2328,14 +2475,21 @@ type PeerStatus struct {
 	DiskTrust DiskTrust `protobuf:"varint,30,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
-	// The sender's state is far behind its log, so it campaigns after the other electable replicas.
+	// The electable replicas campaign in the order of the next five fields.
+	// The times that the sender has resigned over its checksum since a majority last had it, and 1 for a damaged state.
+	StateFaultCount uint32 `protobuf:"varint,120,opt,name=state_fault_count,json=stateFaultCount,proto3" json:"state_fault_count,omitempty"`
+	// The sender's state is far behind its log.
 	Lagging bool `protobuf:"varint,18,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The value of --primary-priority. The highest comes first.
+	PrimaryPriority int32 `protobuf:"zigzag32,121,opt,name=primary_priority,json=primaryPriority,proto3" json:"primary_priority,omitempty"`
+	// The number of voters that would be much faster primaries than the sender.
+	FasterVoterCount uint32 `protobuf:"varint,122,opt,name=faster_voter_count,json=fasterVoterCount,proto3" json:"faster_voter_count,omitempty"`
+	// The client connections of the sender and of its children.
+	ConnectionCount uint32 `protobuf:"varint,20,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// The mean duration of the sender's log writes.
 	WriteLatencyNs int64 `protobuf:"varint,81,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
 	// A cold start does not wait for the sender's log.
 	DiskStalled bool `protobuf:"varint,19,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	// Among the rest, the one with the fewest client connections campaigns first.
-	ConnectionCount uint32 `protobuf:"varint,20,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// The time since the sender last saw the cell serve; 0 if it has not since its start.
 	OutageNs int64 `protobuf:"varint,31,opt,name=outage_ns,json=outageNs,proto3" json:"outage_ns,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
@@ -2366,7 +2520,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2532,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2545,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -2492,11 +2646,39 @@ func (x *PeerStatus) GetDeclinesCandidacy() bool {
 	return false
 }
 
+func (x *PeerStatus) GetStateFaultCount() uint32 {
+	if x != nil {
+		return x.StateFaultCount
+	}
+	return 0
+}
+
 func (x *PeerStatus) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *PeerStatus) GetPrimaryPriority() int32 {
+	if x != nil {
+		return x.PrimaryPriority
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetFasterVoterCount() uint32 {
+	if x != nil {
+		return x.FasterVoterCount
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
 }
 
 func (x *PeerStatus) GetWriteLatencyNs() int64 {
@@ -2511,13 +2693,6 @@ func (x *PeerStatus) GetDiskStalled() bool {
 		return x.DiskStalled
 	}
 	return false
-}
-
-func (x *PeerStatus) GetConnectionCount() uint32 {
-	if x != nil {
-		return x.ConnectionCount
-	}
-	return 0
 }
 
 func (x *PeerStatus) GetOutageNs() int64 {
@@ -2630,7 +2805,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2817,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2830,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -2749,7 +2924,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2936,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2949,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -2817,7 +2992,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3004,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3017,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Advertisement) GetMember() *wire.MemberAddresses {
@@ -2870,7 +3045,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3057,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3070,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -2934,7 +3109,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3121,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3134,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Admission) GetName() string {
@@ -3004,7 +3179,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3191,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3204,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -3071,7 +3246,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3258,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3271,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Member) GetName() string {
@@ -3157,7 +3332,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3344,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3357,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -3241,7 +3416,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3428,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3441,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -3341,7 +3516,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3528,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3541,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -3450,7 +3625,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3637,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3650,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Identity) GetName() string {
@@ -3534,7 +3709,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3721,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3734,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -3595,7 +3770,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xcb\f\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x82\r\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3606,7 +3781,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x17.lockcell.v1.PeerStatusR\x06status\x124\n" +
 	"\n" +
 	"initialize\x18\a \x01(\v2\x14.lockcell.v1.GenesisR\n" +
-	"initialize\x12#\n" +
+	"initialize\x125\n" +
+	"\n" +
+	"link_probe\x18x \x01(\v2\x16.lockcell.v1.LinkProbeR\tlinkProbe\x12#\n" +
 	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12/\n" +
 	"\x13commands_deferrable\x18\r \x01(\bR\x12commandsDeferrable\x12>\n" +
 	"\rcommand_range\x18\x0f \x01(\v2\x19.lockcell.v1.CommandRangeR\fcommandRange\x12>\n" +
@@ -3714,7 +3891,7 @@ const file_peer_proto_rawDesc = "" +
 	"\b_payload\"G\n" +
 	"\x0fSnapshotRequest\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xa5\x03\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xd5\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -3731,7 +3908,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x125\n" +
 	"\n" +
 	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12*\n" +
-	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fencesJ\x04\b\x15\x10\x16\"`\n" +
+	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fences\x12.\n" +
+	"\x13transfer_backoff_ns\x18x \x01(\x03R\x11transferBackoffNsJ\x04\b\x15\x10\x16\"`\n" +
 	"\x05Fence\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x128\n" +
 	"\n" +
@@ -3779,14 +3957,17 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xcf\x04\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xd4\x05\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x124\n" +
 	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12)\n" +
-	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
+	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12*\n" +
+	"\x11state_fault_count\x18x \x01(\rR\x0fstateFaultCount\x12)\n" +
+	"\x10primary_priority\x18y \x01(\x11R\x0fprimaryPriority\x12,\n" +
+	"\x12faster_voter_count\x18z \x01(\rR\x10fasterVoterCount\x12\x1e\n" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12#\n" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
@@ -3794,7 +3975,18 @@ const file_peer_proto_rawDesc = "" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
-	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"r\n" +
+	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"\xa4\x02\n" +
+	"\tLinkProbe\x12\x1c\n" +
+	"\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12%\n" +
+	"\x0fecho_sent_at_ns\x18\x02 \x01(\x03R\fechoSentAtNs\x12\"\n" +
+	"\recho_delay_ns\x18\x03 \x01(\x03R\vechoDelayNs\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12)\n" +
+	"\x10connection_count\x18\x05 \x01(\rR\x0fconnectionCount\x12(\n" +
+	"\x10write_latency_ns\x18\x06 \x01(\x03R\x0ewriteLatencyNs\x12\x1d\n" +
+	"\n" +
+	"latency_ns\x18\a \x01(\x03R\tlatencyNs\x12&\n" +
+	"\x0fpath_latency_ns\x18\b \x01(\x03R\rpathLatencyNs\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +
@@ -3802,7 +3994,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcc\t\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd1\n" +
+	"\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -3822,11 +4015,14 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\bR\belecting\x125\n" +
 	"\n" +
 	"disk_trust\x18\x1e \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12-\n" +
-	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
-	"\alagging\x18\x12 \x01(\bR\alagging\x12(\n" +
+	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12*\n" +
+	"\x11state_fault_count\x18x \x01(\rR\x0fstateFaultCount\x12\x18\n" +
+	"\alagging\x18\x12 \x01(\bR\alagging\x12)\n" +
+	"\x10primary_priority\x18y \x01(\x11R\x0fprimaryPriority\x12,\n" +
+	"\x12faster_voter_count\x18z \x01(\rR\x10fasterVoterCount\x12)\n" +
+	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12(\n" +
 	"\x10write_latency_ns\x18Q \x01(\x03R\x0ewriteLatencyNs\x12!\n" +
-	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
-	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12\x1b\n" +
+	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12\x1b\n" +
 	"\toutage_ns\x18\x1f \x01(\x03R\boutageNs\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12I\n" +
 	"\x14receiver_incarnation\x18- \x01(\v2\x16.lockcell.v1.AdmissionR\x13receiverIncarnation\x121\n" +
@@ -3963,7 +4159,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),               // 0: lockcell.v1.DiskTrust
 	(Phase)(0),                   // 1: lockcell.v1.Phase
@@ -3988,95 +4184,97 @@ var file_peer_proto_goTypes = []any{
 	(*RaftEntry)(nil),            // 20: lockcell.v1.RaftEntry
 	(*Heartbeat)(nil),            // 21: lockcell.v1.Heartbeat
 	(*HeartbeatReply)(nil),       // 22: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),       // 23: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),        // 24: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),           // 25: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),            // 26: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil),      // 27: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),        // 28: lockcell.v1.Advertisement
-	(*RelayReply)(nil),           // 29: lockcell.v1.RelayReply
-	(*Admission)(nil),            // 30: lockcell.v1.Admission
-	(*PeerHello)(nil),            // 31: lockcell.v1.PeerHello
-	(*Member)(nil),               // 32: lockcell.v1.Member
-	(*Membership)(nil),           // 33: lockcell.v1.Membership
-	(*Configuration)(nil),        // 34: lockcell.v1.Configuration
-	(*Genesis)(nil),              // 35: lockcell.v1.Genesis
-	(*Identity)(nil),             // 36: lockcell.v1.Identity
-	(*Dispute)(nil),              // 37: lockcell.v1.Dispute
-	(*logwire.CommandBatch)(nil), // 38: lockcell.v1.CommandBatch
-	(*wire.MemberDirectory)(nil), // 39: lockcell.v1.MemberDirectory
-	(*logwire.Registration)(nil), // 40: lockcell.v1.Registration
-	(logwire.DiskPressure)(0),    // 41: lockcell.v1.DiskPressure
-	(*wire.GetTraffic)(nil),      // 42: lockcell.v1.GetTraffic
-	(*wire.Traffic)(nil),         // 43: lockcell.v1.Traffic
-	(*wire.MemberAddresses)(nil), // 44: lockcell.v1.MemberAddresses
-	(*wire.Response)(nil),        // 45: lockcell.v1.Response
+	(*LinkProbe)(nil),            // 23: lockcell.v1.LinkProbe
+	(*ChecksumReport)(nil),       // 24: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),        // 25: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),           // 26: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),            // 27: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil),      // 28: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),        // 29: lockcell.v1.Advertisement
+	(*RelayReply)(nil),           // 30: lockcell.v1.RelayReply
+	(*Admission)(nil),            // 31: lockcell.v1.Admission
+	(*PeerHello)(nil),            // 32: lockcell.v1.PeerHello
+	(*Member)(nil),               // 33: lockcell.v1.Member
+	(*Membership)(nil),           // 34: lockcell.v1.Membership
+	(*Configuration)(nil),        // 35: lockcell.v1.Configuration
+	(*Genesis)(nil),              // 36: lockcell.v1.Genesis
+	(*Identity)(nil),             // 37: lockcell.v1.Identity
+	(*Dispute)(nil),              // 38: lockcell.v1.Dispute
+	(*logwire.CommandBatch)(nil), // 39: lockcell.v1.CommandBatch
+	(*wire.MemberDirectory)(nil), // 40: lockcell.v1.MemberDirectory
+	(*logwire.Registration)(nil), // 41: lockcell.v1.Registration
+	(logwire.DiskPressure)(0),    // 42: lockcell.v1.DiskPressure
+	(*wire.GetTraffic)(nil),      // 43: lockcell.v1.GetTraffic
+	(*wire.Traffic)(nil),         // 44: lockcell.v1.Traffic
+	(*wire.MemberAddresses)(nil), // 45: lockcell.v1.MemberAddresses
+	(*wire.Response)(nil),        // 46: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	16, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
 	21, // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
 	22, // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	25, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	35, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	7,  // 5: lockcell.v1.PeerMessage.command_range:type_name -> lockcell.v1.CommandRange
-	38, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	28, // 7: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	29, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	39, // 9: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	26, // 10: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	26, // 11: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	23, // 12: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	27, // 13: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	8,  // 14: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
-	9,  // 15: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
-	13, // 16: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
-	15, // 17: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
-	5,  // 18: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
-	6,  // 19: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
-	3,  // 20: lockcell.v1.PeerMessage.delay_report:type_name -> lockcell.v1.DelayReport
-	4,  // 21: lockcell.v1.PeerMessage.delay_median:type_name -> lockcell.v1.DelayMedian
-	11, // 22: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	12, // 23: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	35, // 24: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	10, // 25: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
-	39, // 26: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
-	40, // 27: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
-	19, // 28: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	14, // 29: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	20, // 30: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 31: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	17, // 32: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	19, // 33: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	18, // 34: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	19, // 35: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	24, // 36: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	41, // 37: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	24, // 38: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	41, // 39: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 40: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 41: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	30, // 42: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	33, // 43: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	18, // 44: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	35, // 45: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	42, // 46: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	43, // 47: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	44, // 48: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	45, // 49: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	19, // 50: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	32, // 51: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	33, // 52: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	18, // 53: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	30, // 54: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	33, // 55: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	35, // 56: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	37, // 57: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	33, // 58: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	26, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	36, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	23, // 5: lockcell.v1.PeerMessage.link_probe:type_name -> lockcell.v1.LinkProbe
+	7,  // 6: lockcell.v1.PeerMessage.command_range:type_name -> lockcell.v1.CommandRange
+	39, // 7: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	29, // 8: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	30, // 9: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	40, // 10: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	27, // 11: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	27, // 12: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	24, // 13: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	28, // 14: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	8,  // 15: lockcell.v1.PeerMessage.subscription:type_name -> lockcell.v1.Subscription
+	9,  // 16: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
+	13, // 17: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
+	15, // 18: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
+	5,  // 19: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
+	6,  // 20: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
+	3,  // 21: lockcell.v1.PeerMessage.delay_report:type_name -> lockcell.v1.DelayReport
+	4,  // 22: lockcell.v1.PeerMessage.delay_median:type_name -> lockcell.v1.DelayMedian
+	11, // 23: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	12, // 24: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	36, // 25: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	10, // 26: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	40, // 27: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	41, // 28: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	19, // 29: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	14, // 30: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	20, // 31: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 32: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	17, // 33: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	19, // 34: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	18, // 35: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	19, // 36: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	25, // 37: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	42, // 38: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	25, // 39: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	42, // 40: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 41: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 42: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	31, // 43: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	34, // 44: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	18, // 45: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	36, // 46: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	43, // 47: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	44, // 48: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	45, // 49: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	46, // 50: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	19, // 51: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	33, // 52: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	34, // 53: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	18, // 54: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	31, // 55: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	34, // 56: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	36, // 57: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	38, // 58: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	34, // 59: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4085,14 +4283,14 @@ func file_peer_proto_init() {
 		return
 	}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[24].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

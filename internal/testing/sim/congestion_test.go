@@ -34,7 +34,7 @@ func TestGapsOfADrainedQueueDelayNoFailover(t *testing.T) {
 func TestStallsStillRaiseTheSilenceTimeoutAfterAQueueHasDrained(t *testing.T) {
 	chosen := newSettings(5)
 	chosen.keepsMessageOrder = true
-	runScript(t, chosen, func(s *simulation, hosts []*host) {
+	runScriptWithoutTransfers(t, chosen, func(s *simulation, hosts []*host) {
 		primary, term := hosts[0], hosts[0].getEngine().core.Term()
 		stallPrimary := func(duration time.Duration) {
 			s.schedule(nil, duration, s.pause(&primary.process.tasks))

@@ -42,7 +42,7 @@ func TestStallsOfAStablePrimaryCauseNoElection(t *testing.T) {
 	for _, linkLatency := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
 		chosen := newSettings(5)
 		chosen.linkLatency = linkLatency
-		runScript(t, chosen, func(s *simulation, hosts []*host) {
+		runScriptWithoutTransfers(t, chosen, func(s *simulation, hosts []*host) {
 			s.writeFile(hosts[1])
 			term := hosts[0].getEngine().core.Term()
 			for stallCount := range 20 {

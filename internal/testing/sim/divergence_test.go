@@ -10,7 +10,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The backups notice the resignation only after a long silence, and the diverged replica has the longest log.
@@ -285,8 +284,8 @@ func TestNamedTransferToADamagedVoterIsRefused(t *testing.T) {
 		hosts[1].getEngine().RequestScrub(0)
 		s.runFor(time.Second)
 		term := hosts[0].getEngine().core.Term()
-		s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, hosts[1].name, ""))
-		s.runFor(time.Second)
-		knownissue.ExpectFailure(t, "examiner-1", hosts[0].getEngine().core.Term() == term)
+		transfer := s.sendOnce(hosts[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, hosts[1].name, ""))
+		s.requireRefusal(transfer, "must have an intact state")
+		s.requireTrue(hosts[0].getEngine().core.Term() == term, "no election has started")
 	})
 }

@@ -65,7 +65,7 @@ func openEngine(p *process) (*engine, error) {
 	e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
 	options := replica.Options{
 		Options: consensus.Options{
-			Name: h.name, Peers: h.peers, Timing: h.timing,
+			Name: h.name, Zone: h.getZoneName(), PrimaryPriority: h.primaryPriority, Peers: h.peers, Timing: h.timing,
 			Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())), Logger: slog.New(transitionHandler{h}),
 			// Each machine has another wall clock, which steps at every boot.
 			GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
@@ -102,7 +102,8 @@ func (e *engine) finishRound(now time.Duration) {
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
-		e.process.node.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(e.simulation.clientWeight*len(e.process.connections)))
+		connectionCount := e.host.extraConnectionCount + e.simulation.clientWeight*len(e.process.connections)
+		e.process.node.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(connectionCount))
 		e.simulation.detectRepair(e)
 	}
 }

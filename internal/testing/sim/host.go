@@ -25,6 +25,10 @@ type host struct {
 	link       link
 	cpu        cpu
 	continuity continuityStore
+	// extraConnectionCount is added to the client connections that the replica reports.
+	extraConnectionCount int
+	// primaryPriority is the --primary-priority flag of the next start.
+	primaryPriority int32
 	// confirmsDisputedState is the --confirm-disputed-state flag of the next start.
 	confirmsDisputedState bool
 	// cloneByName holds the hosts that receive this host's messages in place of the original of that name.
@@ -51,6 +55,7 @@ func (s *simulation) addHosts(count int) {
 		added := s.newHost(strings.Repeat(string(rune('A'+len(s.hosts)%26)), 1+len(s.hosts)/26), len(s.hosts))
 		added.peers, s.hosts = peers, append(s.hosts, added)
 	}
+	s.hosts[0].primaryPriority = s.firstHostPriority
 	for _, h := range s.hosts {
 		peers[h.name] = h.name + ":7601"
 	}

@@ -29,16 +29,18 @@ type linkLimit struct {
 type link struct {
 	linkLimit
 	// zone is that of the machine. Clients are in the first.
-	zone                    int
+	zone int
+	// extraDelay is added to each packet from or to the machine.
+	extraDelay              time.Duration
 	idleAt                  time.Duration
 	sentCount, droppedCount int
 }
 
 func (s *simulation) getZoneDelay(from, to *link) time.Duration {
 	if from.zone == to.zone {
-		return 0
+		return from.extraDelay + to.extraDelay
 	}
-	return s.zoneLatency
+	return from.extraDelay + to.extraDelay + s.zoneLatency
 }
 
 // enqueue returns the time from now until the packets have left.

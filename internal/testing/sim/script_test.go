@@ -40,6 +40,18 @@ func runScript(t *testing.T, chosen settings, script func(s *simulation, hosts [
 	})
 }
 
+// runScriptWithoutTransfers is runScript with a primary that has the highest priority. Only an election replaces it,
+// however slow it is.
+func runScriptWithoutTransfers(t *testing.T, chosen settings, script func(s *simulation, hosts []*host)) {
+	t.Helper()
+	chosen.firstHostPriority = 1
+	runScript(t, chosen, func(s *simulation, _ []*host) {
+		s.waitUntil("the voter with the priority is the primary", s.hosts[0].isPrimary)
+		s.waitUntilHealthy()
+		script(s, s.listHostsFromPrimary())
+	})
+}
+
 // checkScriptResult is replaced while a script runs with a deliberate defect.
 var checkScriptResult = requireNoViolation
 

@@ -82,6 +82,8 @@ type settings struct {
 	clientWeight int
 	// usesTLS selects the CPU time of a handshake.
 	usesTLS bool
+	// firstHostPriority is the --primary-priority flag of host A.
+	firstHostPriority int32
 	// The members are spread evenly over zoneCount zones, between which a packet takes zoneLatency longer.
 	zoneCount   int
 	zoneLatency time.Duration

@@ -39,23 +39,49 @@ func NewElector(raftID uint64, status *peerwire.PeerStatus) Elector {
 		IsCaughtUp:        status.Phase == peerwire.Phase_PHASE_CAUGHT_UP,
 		DeclinesCandidacy: status.DeclinesCandidacy,
 		Trust:             status.DiskTrust,
-		Load:              Load{status.Lagging, status.ConnectionCount},
+		Load:              NewLoad(status),
 		WriteLatency:      time.Duration(status.WriteLatencyNs),
 	}
 }
 
-// Load says how much a replica's election would disturb the cell. Clients leave the gateway
-// of a primary, and moving them costs more than the election itself.
+// Load says how well a replica would serve as the primary. Its fields are in the order of their precedence.
 type Load struct {
-	IsLagging       bool
+	// StateFaultCount is as in peerwire.PeerStatus. A replica that has resigned over its state follows those that have
+	// not, so that each voter gets a turn in a cell with several faulty states.
+	StateFaultCount  uint32
+	IsLagging        bool
+	Priority         int32
+	FasterVoterCount uint32
+	// Clients leave the gateway of a primary, and moving them costs more than the election itself.
 	ConnectionCount uint32
+}
+
+// LoadReport is a peerwire.PeerStatus or a peerwire.HeartbeatReply.
+type LoadReport interface {
+	GetStateFaultCount() uint32
+	GetLagging() bool
+	GetPrimaryPriority() int32
+	GetFasterVoterCount() uint32
+	GetConnectionCount() uint32
+}
+
+// NewLoad returns the load of the sender of report.
+func NewLoad(report LoadReport) Load {
+	return Load{
+		StateFaultCount: report.GetStateFaultCount(), IsLagging: report.GetLagging(),
+		Priority: report.GetPrimaryPriority(), FasterVoterCount: report.GetFasterVoterCount(),
+		ConnectionCount: report.GetConnectionCount(),
+	}
 }
 
 // Compare returns a negative number if l is the better candidate.
 func (l Load) Compare(other Load) int {
 	switch {
+	case l.StateFaultCount != other.StateFaultCount:
+		return cmp.Compare(l.StateFaultCount, other.StateFaultCount)
 	case l.IsLagging == other.IsLagging:
-		return cmp.Compare(l.ConnectionCount, other.ConnectionCount)
+		return cmp.Or(cmp.Compare(other.Priority, l.Priority), cmp.Compare(l.FasterVoterCount, other.FasterVoterCount),
+			cmp.Compare(l.ConnectionCount, other.ConnectionCount))
 	case l.IsLagging:
 		return 1
 	default:

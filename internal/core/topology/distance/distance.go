@@ -65,3 +65,11 @@ func (r *RoundTrip) AddSample(sample time.Duration) {
 func (r *RoundTrip) GetMinimum() time.Duration {
 	return slices.Min(r.samples[:min(max(r.count, 1), sampleCount)])
 }
+
+// GetHigh returns the second highest sample, which includes the delays that recur but not a single one. With fewer
+// than two samples it equals GetMinimum.
+func (r *RoundTrip) GetHigh() time.Duration {
+	sorted := r.samples
+	slices.Sort(sorted[:])
+	return max(sorted[sampleCount-2], r.GetMinimum())
+}

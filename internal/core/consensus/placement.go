@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+const (
+	// transferDelayTimeouts is the least delay of a transfer in silence timeouts. A cell that is configured to tolerate
+	// long stalls thus tolerates a slow primary for longer too.
+	transferDelayTimeouts = 30
+	// After idleProbeFactor probe intervals without a request, the interval grows by that factor.
+	idleProbeFactor = 8
+)
+
+// location holds this voter's measurements of its own speed and of its distances.
+type location struct {
+	survey placement.Survey
+	// activeAt is the time of the latest heartbeat that has announced no idle delay.
+	activeAt, startedAt time.Duration
+	// The next probes leave in the first round that is probeDelay after probedAt, so that they need no wake-up.
+	probedAt, probeDelay time.Duration
+	// writeLatency is that of the latest log write, or 0 if none has completed since the last probes.
+	writeLatency time.Duration
+	// stalledTime is the difference between the clock and the awake time at the last probes.
+	stalledTime time.Duration
+	// Since the last probes, the primary has had no waiting write at some time, and large ones in flight for
+	// largeWriteTime.
+	hasDrained, hasLargeWrite  bool
+	largeWriteTime, reportedAt time.Duration
+	// floodEndsAt is a second after the latest ReportConnectionFlood.
+	floodEndsAt time.Duration
+}
+
+// ReportWriteBacklog reports whether writes wait for the primary's budget, and whether a large one is in flight.
+func (n *Node) ReportWriteBacklog(hasWaitingWrite, hasLargeWrite bool) {
+	l := &n.location
+	if l.hasLargeWrite {
+		l.largeWriteTime += n.now - l.reportedAt
+	}
+	l.hasDrained, l.hasLargeWrite, l.reportedAt = l.hasDrained || !hasWaitingWrite, hasLargeWrite, n.now
+}
+
+// ReportConnectionFlood reports that connections wait to be accepted. They slow the primary, but must cause no transfer:
+// after one they would slow the lease clock too.
+func (n *Node) ReportConnectionFlood() { n.location.floodEndsAt = n.now + time.Second }
+
+func (l *location) recordHeartbeat(idleDelay, now time.Duration) {
+	if idleDelay == 0 {
+		l.activeAt = now
+	}
+}
+
+// Distances returns the distances to the other voters, or nil.
+func (n *Node) Distances() *placement.Distances { return n.location.survey.Distances }
+
+func (n *Node) getProbeInterval() time.Duration { return 2 * n.directory.GetStatusInterval() }
+
+// maybeSendProbes does nothing without a primary, so that the rank of a candidate is constant during an election.
+func (n *Node) maybeSendProbes() {
+	l, interval := &n.location, n.getProbeInterval()
+	dueAt := l.probedAt + l.probeDelay
+	if n.now-l.activeAt > idleProbeFactor*interval {
+		dueAt += (idleProbeFactor - 1) * interval
+	}
+	if n.now < dueAt || !n.isSettled() || !n.configuration.IsVoter(n.identity.RaftId) {
+		return
+	}
+	// The jitter keeps the probes out of phase with periodic stalls, such as those of a CPU quota.
+	l.probedAt, l.probeDelay = n.now, interval/2+time.Duration(n.options.Random.Int64N(int64(interval)))
+	var peers []placement.Peer
+	for _, member := range n.configuration.Membership.Members {
+		if voter := n.directory.GetPeer(member.Name); voter != nil && member.VoterId != 0 {
+			link := &voter.State.link
+			peers = append(peers, placement.Peer{Name: voter.Name, Link: link, IsCurrent: link.IsCurrent(n.now, interval)})
+		}
+	}
+	if n.IsWriting() {
+		l.writeLatency = max(l.writeLatency, n.awake.Sub(n.progress.writeProgressAt))
+	}
+	stalledTime := n.now - time.Duration(n.awake)
+	l.survey.Update(peers, placement.Sample{
+		WriteLatency: l.writeLatency, StalledTime: stalledTime - l.stalledTime,
+		LargeWriteTime: l.largeWriteTime, ConnectionCount: n.election.connectionCount,
+	})
+	l.writeLatency, l.largeWriteTime, l.stalledTime = 0, 0, stalledTime
+	for _, voter := range peers {
+		n.send(n.directory.GetPeer(voter.Name), &peerwire.PeerMessage{LinkProbe: l.survey.NewProbe(voter.Link, n.now)})
+	}
+	if n.leadership != nil {
+		n.maybeTransferToBetterVoter()
+	}
+	l.hasDrained = false
+}
+
+func (n *Node) maybeTransferToBetterVoter() {
+	l, hysteresis := n.leadership, &n.leadership.hysteresis
+	if !l.hasCommitted || l.transferDeadline != 0 || l.changingConfiguration {
+		return
+	}
+	successorID := n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
+		return n.isBetterPrimary(raftID)
+	})
+	if successorID == 0 || n.now < n.location.floodEndsAt {
+		hysteresis.RecordQuietInterval(n.getProbeInterval())
+		return
+	}
+	n.RecordActivity() // An idle cell's samples can be seconds old, so all voters take new ones.
+	successor, cause := n.directory.FindPeer(successorID), "another voter is much faster"
+	isSaturated := n.mayFillOwnLinks() && !n.location.survey.HasSlowerMachineThan(successor.State.link.GetEstimate())
+	if l.followers[successorID].load.Priority > n.options.PrimaryPriority {
+		cause, isSaturated = "another voter has a higher priority", false
+	}
+	minDelay := max(placement.MinTransferDelay, transferDelayTimeouts*n.options.Timing.SilenceTimeout)
+	isDue := hysteresis.AddEvidence(n.getProbeInterval(), minDelay, isSaturated)
+	// No entry is proposed until the successor has the whole log.
+	if !isDue || n.hasBacklog(successorID) {
+		return
+	}
+	n.options.Logger.Info("transferring the primary role", "cause", cause, "successor", successor.Name,
+		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency)
+	hysteresis.RecordTransfer()
+	l.isPlacementTransfer = true
+	n.StartTransfer(successorID)
+}
+
+// hasBacklog reports whether the backup raftID is too far behind to complete a transfer.
+func (n *Node) hasBacklog(raftID uint64) bool {
+	return !n.hasEntriesCommittedAt(raftID, n.now-transferTimeout-2*n.detector.RoundTrip())
+}
+
+// mayFillOwnLinks reports whether the primary replicates a backlog of writes, large writes or a catch-up.
+func (n *Node) mayFillOwnLinks() bool {
+	for raftID := range n.leadership.followers {
+		if n.isReachable(raftID) && n.hasBacklog(raftID) {
+			return true
+		}
+	}
+	return !n.location.hasDrained || n.location.survey.GetLargeWriteTime() > n.getProbeInterval()/2
+}
+
+// isBetterPrimary takes a healthy backup. The priority of a lagging primary does not count.
+func (n *Node) isBetterPrimary(raftID uint64) bool {
+	backup, load := n.directory.FindPeer(raftID), n.leadership.followers[raftID].load
+	switch priority := n.options.PrimaryPriority; {
+	case backup == nil || load.IsLagging || load.StateFaultCount > 0:
+		return false
+	case load.Priority > priority:
+		return true
+	case load.Priority < priority && !n.IsLagging():
+		return false
+	}
+	link := &backup.State.link
+	return link.IsCurrent(n.now, n.getProbeInterval()) && link.GetEstimate().IsMuchFasterThan(n.location.survey.Estimate)
+}

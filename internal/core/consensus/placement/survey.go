@@ -1,0 +1,195 @@
+// Package placement estimates how fast each voter would serve the cell as the primary, and decides when that justifies
+// a transfer. It computes only on the probes and times that it is given, and affects only liveness.
+// See journal/primary-placement.md.
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/topology/distance"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
+)
+
+const (
+	// lifetimeIntervals is the number of probe intervals for which a peer's probe counts.
+	lifetimeIntervals = 15
+	// baseConnectionCount is added to each voter's connections, so that a few clients do not move the primary.
+	baseConnectionCount = 2
+)
+
+// Estimate is the latency of a write with one voter as the primary: from the members with the clients to that voter,
+// and from there to a quorum. The zero value is unknown.
+type Estimate struct {
+	// Latency includes the disks, and the stalls and retransmissions that recur. PathLatency is only the propagation.
+	Latency, PathLatency time.Duration
+}
+
+// IsMuchFasterThan requires half of the latency, or two thirds of the propagation, which has no noise. In both cases
+// the difference must be 10 ms.
+func (e Estimate) IsMuchFasterThan(other Estimate) bool {
+	halfPath := e.PathLatency / 2
+	return e.Latency > 0 && e.Latency < other.Latency && (distance.IsMuchSlower(other.Latency, e.Latency) ||
+		distance.IsMuchSlower(other.PathLatency-halfPath, halfPath))
+}
+
+// Link holds the measurements of the path to one other voter. The zero value has none.
+type Link struct {
+	roundTrip distance.RoundTrip
+	// latest is the peer's latest probe, received at heardAt.
+	latest  *peerwire.LinkProbe
+	heardAt time.Duration
+	// unechoedSentAt is the peer's time in the first probe since the last reply, or 0. That probe has waited longest
+	// for a stall to end.
+	unechoedSentAt     int64
+	unechoedReceivedAt time.Duration
+}
+
+// RecordProbe takes a probe that has arrived at now, on a voter that has started at startedAt.
+// It ignores an echo that the peer has held for long, because the drift of the two clocks adds to the sample.
+func (l *Link) RecordProbe(probe *peerwire.LinkProbe, startedAt, now, probeInterval time.Duration) {
+	sentAt, echoDelay := time.Duration(probe.EchoSentAtNs), time.Duration(probe.EchoDelayNs)
+	if sentAt > startedAt && sentAt <= now && echoDelay <= 2*probeInterval {
+		l.roundTrip.AddSample(now - sentAt - echoDelay)
+	}
+	if l.unechoedSentAt == 0 {
+		l.unechoedSentAt, l.unechoedReceivedAt = probe.SentAtNs, now
+	}
+	l.latest, l.heardAt = probe, now
+}
+
+// GetEstimate returns the peer's estimate for itself.
+func (l *Link) GetEstimate() Estimate {
+	return Estimate{time.Duration(l.latest.GetLatencyNs()), time.Duration(l.latest.GetPathLatencyNs())}
+}
+
+// IsCurrent reports whether the link is measured, and the peer still sends its probes at about probeInterval.
+func (l *Link) IsCurrent(now, probeInterval time.Duration) bool {
+	return l.roundTrip.GetMinimum() > 0 && now-l.heardAt <= lifetimeIntervals*probeInterval
+}
+
+// Peer is another voter.
+type Peer struct {
+	Name string
+	Link *Link
+	// IsCurrent is the result of Link.IsCurrent.
+	IsCurrent bool
+}
+
+// Distances holds the distance from a voter to each other one. It is never modified.
+type Distances struct{ byName map[string]distance.Distance }
+
+// GetDistance returns distance.InZone for the voter itself, and for all if d is nil.
+func (d *Distances) GetDistance(name string) distance.Distance {
+	if d == nil {
+		return distance.InZone
+	}
+	return d.byName[name]
+}
+
+// Survey holds what one voter derives from its links. The fields after Zone are the results of the latest Update.
+type Survey struct {
+	Zone string
+
+	Estimate Estimate
+	// FasterVoterCount is the number of voters that would be much faster primaries.
+	FasterVoterCount uint32
+	// Distances counts a slow voter as a distant one. The pointer changes only with the content.
+	Distances *Distances
+
+	writeLatency, stalledTime, largeWriteTime distance.RoundTrip
+	connectionCount                           uint32
+}
+
+// Sample describes this voter during one probe interval.
+type Sample struct {
+	// WriteLatency is that of one log write, or 0. StalledTime is the time in which the process did not run.
+	WriteLatency, StalledTime time.Duration
+	// LargeWriteTime is the time in which the voter, as the primary, had a large write in flight.
+	LargeWriteTime  time.Duration
+	ConnectionCount uint32
+}
+
+// HasSlowerMachineThan reports whether this voter's disk or stalls alone make it much slower than other.
+func (s *Survey) HasSlowerMachineThan(other Estimate) bool {
+	return distance.IsMuchSlower(max(s.writeLatency.GetHigh(), s.stalledTime.GetHigh()), other.Latency)
+}
+
+// GetLargeWriteTime returns a high Sample.LargeWriteTime of the intervals that the estimate covers.
+func (s *Survey) GetLargeWriteTime() time.Duration { return s.largeWriteTime.GetHigh() }
+
+// Update is called once in each probe interval, with all other voters.
+func (s *Survey) Update(peers []Peer, sample Sample) {
+	s.writeLatency.AddSample(sample.WriteLatency)
+	s.stalledTime.AddSample(sample.StalledTime)
+	s.largeWriteTime.AddSample(sample.LargeWriteTime)
+	s.connectionCount = sample.ConnectionCount
+	current := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !peer.IsCurrent })
+	s.Estimate, s.FasterVoterCount = s.computeEstimate(current, (len(peers)+1)/2), 0
+	for _, peer := range current {
+		if peer.Link.GetEstimate().IsMuchFasterThan(s.Estimate) {
+			s.FasterVoterCount++
+		}
+	}
+	s.updateDistances(peers, current)
+}
+
+// computeEstimate takes the number of peers that are a quorum together with this voter.
+func (s *Survey) computeEstimate(peers []Peer, requiredCount int) Estimate {
+	if requiredCount == 0 || len(peers) < requiredCount {
+		return Estimate{}
+	}
+	var acknowledgements, paths, jitters []time.Duration
+	var latencySum, pathSum float64
+	ownWeight := float64(s.connectionCount) + baseConnectionCount
+	totalWeight := ownWeight
+	for _, peer := range peers {
+		report, high, path := peer.Link.latest, peer.Link.roundTrip.GetHigh(), peer.Link.roundTrip.GetMinimum()
+		acknowledgements = append(acknowledgements, high+time.Duration(report.WriteLatencyNs))
+		paths, jitters = append(paths, path), append(jitters, high-path)
+		weight := float64(report.ConnectionCount) + baseConnectionCount
+		latencySum += weight * float64(high)
+		pathSum += weight * float64(path)
+		totalWeight += weight
+	}
+	// This voter's own clients wait only for its stalls, which delay all of its links.
+	latencySum += ownWeight * float64(slices.Min(jitters))
+	slices.Sort(acknowledgements)
+	slices.Sort(paths)
+	commitLatency := max(acknowledgements[requiredCount-1], s.writeLatency.GetHigh())
+	return Estimate{
+		Latency:     commitLatency + time.Duration(latencySum/totalWeight),
+		PathLatency: paths[requiredCount-1] + time.Duration(pathSum/totalWeight),
+	}
+}
+
+func (s *Survey) updateDistances(peers, current []Peer) {
+	var least time.Duration
+	for _, peer := range current {
+		if high := peer.Link.roundTrip.GetHigh(); least == 0 || high < least {
+			least = high
+		}
+	}
+	byName := map[string]distance.Distance{}
+	for _, peer := range peers {
+		byName[peer.Name] = distance.Estimate(s.Zone, peer.Link.latest.GetZone(), peer.Link.roundTrip.GetHigh(), least)
+	}
+	if s.Distances == nil || !maps.Equal(byName, s.Distances.byName) {
+		s.Distances = &Distances{byName}
+	}
+}
+
+// NewProbe returns the next probe for the peer of link.
+func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
+	probe := &peerwire.LinkProbe{
+		SentAtNs: int64(now), Zone: s.Zone, ConnectionCount: s.connectionCount,
+		WriteLatencyNs: int64(s.writeLatency.GetHigh()),
+		LatencyNs:      int64(s.Estimate.Latency), PathLatencyNs: int64(s.Estimate.PathLatency),
+	}
+	if link.unechoedSentAt != 0 {
+		probe.EchoSentAtNs, probe.EchoDelayNs = link.unechoedSentAt, int64(now-link.unechoedReceivedAt)
+		link.unechoedSentAt = 0
+	}
+	return probe
+}

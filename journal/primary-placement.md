@@ -1,0 +1,56 @@
+# Where the primary is
+
+## Problem
+
+The voter with the fewest clients won each election, and only a disk that needed 250 ms for a sync started a transfer. A primary with 25% packet loss, a round trip of 100 ms
+or a twentieth of its CPU kept its role, because the silence timeout adapts to such faults. Under repeated kills, a voter that had lost half of its CPU to steal won every
+second election. Across regions, the restarted voter won wherever it was.
+
+## What to measure
+
+The question is counterfactual: how fast would a voter be that is not the primary now?
+
+| Option | Decision |
+|---|---|
+| The primary's own commit latency against a threshold | Rejected unbuilt. It cannot tell a slow primary from a slow cell, and names no successor |
+| The heartbeats' round trips | Rejected unbuilt. They cover only the primary's links, and a slow primary looks like four slow backups |
+| Steal and run-queue times from the kernel | Rejected unbuilt. They miss links and stopped processes |
+| **Probes between all voters, through the consensus loop** | Chosen. One number covers the scheduler, the kernel, the link and retransmissions |
+
+A probe echoes the time of the peer's probe, so it needs no reply. It leaves in a round that happens anyway. Five voters send 200 probes a second in all, of which those
+between the primary and a backup can share a frame. A voter keeps eight samples of each link. The least is the distance. The second highest is the speed: a voter that runs half of the time
+has a slow sample four times in ten, and one stall gives only one.
+
+The estimate is the slower of the voter's own sync and the quorum's round trip and sync, plus the mean round trip to the voters, weighted by their connections.
+Each voter computes its own, and counts the voters that are much faster. That count is one number in its status, so all voters derive the same order, and an election needs no further message.
+
+"Twice as fast and 10 ms faster" does not separate two regions that are 20 ms apart: 21 ms and the disk against 40 ms and the disk. The propagation has no noise, so two thirds suffice for it.
+Any lower factor would move the primary of three equidistant voters to whichever backup has half of the clients, which then leave it.
+
+## What went wrong
+
+- **The role makes a voter slow.** The first version moved the primary in all four overload scenarios of the simulation, because the log filled the primary's link. The budget of the log says when that
+  is so, and slow links then count only after a minute. Stalls and the disk count at once.
+- Weighting that evidence by a thirtieth was not enough: the slow samples outlast the backlog by 0.8 s, and the sum reached 2 s. It now has its own counter.
+- After the overload, a backup's catch-up kept 8 ms of queue on the primary's link, and that started a transfer. A catch-up now counts like a backlog, and so do large writes
+  that are in flight half of the time.
+- **The backoff first travelled in the heartbeats.** The transfer overtook them, and a cell whose every primary was slow changed it up to 11 times in 30 s. The backoff is now in the message that starts the transfer.
+  A crash or a planned stop thus resets it, which is what a rolling restart needs.
+- Probes every 100 ms raised an idle backup's CPU by up to 13% in the simulation, so an idle cell probes every 800 ms. Two short stalls then stay in the samples
+  for six seconds, and would start a transfer. A primary that finds a better voter therefore ends the idle mode first.
+- A flood of connections made the primary slow. After the transfer, the same flood slowed the lease clock, as it may after any election. A primary with such a backlog now keeps its role.
+- A primary that stalls for 150 ms of every 467 ms now transfers its role. The tests that such stalls cause no election give it the highest priority.
+
+## Checksums
+
+The choice of a checksum's witness needed no distance. A replica that waits for 4 ms asks all voters, and keeps the first that answers.
+
+## Results
+
+Five voters in network namespaces on three busy cores, with four clients that write in a closed loop. Each row is one run, and had one transfer.
+
+| Fault of the primary | Writes in 20 s: before; the first 20 s; the next 20 s | p99 (ms): before; in the next 20 s |
+|---|---|---|
+| A round trip of 100 ms | 2,390; 2,065; 2,334 | 40; 41 |
+| 25% packet loss | 2,369; 1,808; 2,316 | 38; 39 |
+| Stopped for 95 of every 100 ms | 2,394; 1,717; 2,276 | 38; 42 |
