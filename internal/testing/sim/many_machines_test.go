@@ -107,9 +107,10 @@ func runSteadyFleet(s *simulation) {
 	f := s.startFleet(workerInterval)
 	f.measure(time.Second)
 	earlierCount := s.result.Coverage[stateSentProgressAlone]
-	f.measurePackets(6 * time.Second)
+	const periodCount = 3 // The count of one period is too random for the limit.
+	f.measurePackets(periodCount * 6 * time.Second)
 	packetCount := s.result.Coverage[stateSentProgressAlone] - earlierCount
-	s.requireTrue(packetCount <= len(f.clients)/20, fmt.Sprintf("few packets hold only progress, not %d", packetCount))
+	s.requireTrue(packetCount <= periodCount*(len(f.clients)/20), fmt.Sprintf("few packets hold only progress, not %d", packetCount))
 }
 
 // startFleetWithKills returns at the first of killCount kills of the primary.
