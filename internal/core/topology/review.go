@@ -29,7 +29,8 @@ func (s *Selector) reviewParent(now time.Duration) *candidate {
 	}
 	return cmp.Or(s.findPreferred(now, func(c *candidate) bool {
 		return c.grade == gradeHealthy && c.rank == s.parent.rank && now >= c.idleUntil &&
-			c.status.ChildCount+1 < s.parent.status.ChildCount
+			c.status.ChildCount+1 < s.parent.status.ChildCount &&
+			c.delay.mean <= s.parent.delay.mean+s.HeartbeatInterval/2 // Others may have left it for its delay.
 	}), s.parent)
 }
 
