@@ -81,7 +81,7 @@ run_sim_defects() { run_go_test -tags defects -run Defect ./internal/testing/sim
 run_lint() {
   require_go_program golangci-lint github.com/golangci/golangci-lint/v2/cmd/golangci-lint "$linter_version"
   require_debian_packages shellcheck shellcheck
-  git ls-files -z .ci/run '*.sh' | xargs -0 shellcheck --external-sources
+  git ls-files -z .ci/run examples/java-worker/run '*.sh' | xargs -0 shellcheck --external-sources
   run_in_all_modules go mod tidy -diff
   run_in_all_modules go vet -tags install,defects ./...
   run_in_all_modules golangci-lint run --allow-parallel-runners --build-tags install ./...
@@ -131,6 +131,13 @@ run_node() (
   npm run --silent check
 )
 
+# The step "test" runs the Java tests, which need real cells.
+run_java() {
+  require_java_programs
+  checkstyle -c clients/java/checkstyle.xml clients/java/src examples/java-worker
+  clients/java/build.sh >/dev/null
+}
+
 # Usage: run_saturating FLAG...
 run_saturating() {
   require_test_programs
@@ -142,6 +149,7 @@ run_saturating_race() { run_saturating "${race_flags[@]}"; }
 # Usage: run_test FLAG...
 run_test() {
   require_test_programs
+  require_java_programs
   test_packages . "$deterministic_pattern|$saturating_pattern" -p "$waiting_package_count" "$@"
 }
 

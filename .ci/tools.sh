@@ -64,6 +64,13 @@ require_test_programs() {
   require_debian_packages 'java unzip /usr/share/java/zookeeper.jar' default-jre-headless unzip libzookeeper-java
 }
 
+require_java_programs() {
+  local plugins=(/usr/share/maven-repo/org/apache/maven/plugins/maven-{compiler,jar,resources,surefire}-plugin)
+  local libraries=(/usr/share/java/{netty-codec-http2,gson,junit-jupiter-engine}.jar)
+  require_debian_packages "javac mvn checkstyle ${plugins[*]} ${libraries[*]}" default-jdk-headless maven checkstyle \
+    libmaven-{compiler,jar,resources}-plugin-java libsurefire-java libnetty-java libgoogle-gson-java junit5
+}
+
 require_python_programs() {
   require_debian_program nginx usr/sbin/nginx
   if has_requirements 'ruff mypy pytest'; then

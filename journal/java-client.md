@@ -1,0 +1,26 @@
+# The Java client
+
+**Problem.** A Java worker on the JDK's `HttpClient` needed 90 lines of protocol, and still lost its shards when a replica paused or the CA changed.
+
+**The HTTP/2 library** had to be in Debian, and to leave the connections to the client, because the overload rules are about connections.
+
+| Option | Finding |
+|---|---|
+| The JDK's `HttpClient` | In Java 17 it cannot close a connection, has no HTTP/2 with prior knowledge, and fails open requests at a `GOAWAY` |
+| OkHttp 3.13, Apache HttpClient 5 | Not tried. Both have a pool with its own retries and dials, which the client would have to work around |
+| Netty 4.1 (chosen) | One channel is one connection, and one thread holds all state. Debian's build has no ALPN, so TLS is the JDK's `SSLEngine` |
+
+**Delay causes a health check, and no second copy.** A response that is 0.5 s late makes the client ask both of its replicas for `/v1/discovery`, which they answer
+from memory. Requests move only if their replica is silent for 1 s more or is not ready, and the other one has answered. The Python client instead resends after 2 s, which
+doubles the load of a cell that is merely slow. Only a renewal is hedged, once at a time.
+
+**Streams.** A connection has 250. Fixed shares for renewals (16), releases (8), calls (32) and waits (190) keep any number of watches from delaying a renewal.
+
+**Left out.** The client prefers members by zone label, and does not measure round trips. An unknown outcome without a request ID cannot be repeated, unlike in Python, whose
+error carries the secret of an internal session. Administration is left to the command line.
+
+**Mistakes found in review.** A preparation completed its future under its own monitor, which could deadlock with a cancellation. A step of the wall clock, which the lease
+reads to notice a suspend, could expire a session. Watches that an outage had refused resumed one a second, because the start of a stream did not count as an answer.
+
+**Drill.** `examples/java-worker/faults.drill` passed with three Java workers beside 100 Go workers, on two saturated cores. Only the worker that was paused beyond its lease
+joined again. The six kills of the primary and a 14 s pause of a backup cost no Java worker its session.
