@@ -107,6 +107,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [environment-variables](environment-variables.md): Only listed flags have a variable, and empty input is an error.
 - [atomic-import](atomic-import.md): An import can be one transaction.
 - [mirrors](mirrors.md): A mirror shows only whole revisions.
+- [java-client](java-client.md): The Java client answers a delay with a health check.
 - [mirror-directory](mirror-directory.md): A mirror verifies and repairs its directory.
 
 ## HTTP
@@ -173,6 +174,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Tests
 
 - [simulation](simulation.md): A seeded simulation runs the production code.
+- [conformance-suite](conformance-suite.md): All client libraries run the same scenarios.
 - [model-checking](model-checking.md): Spin checks the additions to Raft.
 - [failure-tests](failure-tests.md): Failure tests use real processes and disks.
 - [promise-check](promise-check.md): A second checker of the promises shares no code with the drill.

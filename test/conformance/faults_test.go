@@ -1,0 +1,154 @@
+package conformance
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
+)
+
+// scenario is the cell of one script, and its clients.
+type scenario struct {
+	t           *testing.T
+	cell        *celltest.Cell
+	clientFiles pki.Files
+	classPath   string
+	subjects    []*subject
+}
+
+// injectFault executes a line that starts with "@".
+func (s *scenario) injectFault(words []string) {
+	s.t.Helper()
+	switch words[0] {
+	case "start": // [tls] [faults] [single] [gateway]
+		s.start(words[1:])
+	case "restart_primary":
+		s.cell.RestartPrimary()
+	case "restart_each":
+		for _, replica := range s.cell.Replicas {
+			celltest.KillReplicas(s.t, replica)
+			celltest.StartReplicas(s.t, replica)
+			s.cell.WaitUntilHealthy()
+		}
+	case "pause": // voters|gateways
+		for _, member := range s.selectMembers(words[1]) {
+			require.NoError(s.t, member.Pause())
+		}
+	case "resume": // voters|gateways
+		for _, member := range s.selectMembers(words[1]) {
+			require.NoError(s.t, member.Resume())
+		}
+	case "sleep": // DURATION
+		duration, err := time.ParseDuration(words[1])
+		require.NoError(s.t, err)
+		time.Sleep(duration)
+	case "revoke": // $SESSION_ID
+		s.revokeSessions(words[1])
+	case "replace_ca":
+		s.replaceAuthority()
+	case "restore":
+		s.restoreCell()
+	default:
+		s.t.Fatalf("unknown fault %q", words[0])
+	}
+}
+
+func (s *scenario) start(flags []string) {
+	options := celltest.Options{TLS: slices.Contains(flags, "tls"), InjectsFaults: slices.Contains(flags, "faults")}
+	if slices.Contains(flags, "single") {
+		options.ReplicaCount = 1
+	}
+	s.cell = celltest.Start(s.t, options)
+	if slices.Contains(flags, "gateway") {
+		_, err := s.cell.AddGateway(celltest.NewContext(s.t), localcell.Addresses{})
+		require.NoError(s.t, err)
+	}
+	var httpAddresses []string
+	for _, replica := range s.cell.Replicas {
+		httpAddresses = append(httpAddresses, replica.HTTPAddress)
+	}
+	if options.TLS {
+		s.clientFiles = s.cell.Authority.Issue("worker", pki.RoleOperator)
+	}
+	s.subjects = startAdapters(s.t, s.classPath, map[string]string{
+		"LOCKCELL_ENDPOINTS":      strings.Join(s.cell.Endpoints(), ","),
+		"LOCKCELL_HTTP_ENDPOINTS": strings.Join(httpAddresses, ","),
+		"LOCKCELL_TLS_CA":         s.clientFiles.CA,
+		"LOCKCELL_TLS_CERT":       s.clientFiles.Certificate,
+		"LOCKCELL_TLS_KEY":        s.clientFiles.Key,
+	})
+}
+
+func (s *scenario) selectMembers(role string) []*localcell.Replica {
+	if role == "gateways" {
+		return s.cell.Gateways
+	}
+	return s.cell.Replicas
+}
+
+func (s *scenario) revokeSessions(variable string) {
+	operator := celltest.NewClient(s.t, client.Config{Endpoints: s.cell.Endpoints()})
+	for _, each := range s.subjects {
+		id, err := strconv.ParseUint(each.expandWord(variable), 10, 64)
+		require.NoError(s.t, err)
+		require.NoError(s.t, operator.RevokeSession(celltest.NewContext(s.t), client.SessionID(id)))
+	}
+}
+
+// replaceAuthority follows the procedure of docs/security.md.
+func (s *scenario) replaceAuthority() {
+	const reloadDelay = 2 * time.Second
+	previous, next := s.cell.Authority, pkitest.NewAuthority(s.t)
+	filesByName := map[string]pki.Files{"worker": s.clientFiles, "operator": s.cell.OperatorFiles}
+	for _, replica := range s.cell.Replicas {
+		filesByName[replica.Name] = findTLSFiles(replica)
+	}
+	for _, step := range []func(name string, files pki.Files){
+		func(_ string, files pki.Files) { pkitest.WriteBundle(s.t, files.CA, previous, next) },
+		func(name string, files pki.Files) {
+			role := pki.RoleReplica
+			if name == "worker" || name == "operator" {
+				role = pki.RoleOperator
+			}
+			next.Reissue(files, name, role)
+		},
+		func(_ string, files pki.Files) { pkitest.WriteBundle(s.t, files.CA, next) },
+	} {
+		for name, files := range filesByName {
+			step(name, files)
+		}
+		time.Sleep(reloadDelay)
+	}
+}
+
+func findTLSFiles(replica *localcell.Replica) pki.Files {
+	values := map[string]string{}
+	for _, argument := range replica.Arguments {
+		name, value, _ := strings.Cut(argument, "=")
+		values[name] = value
+	}
+	return pki.Files{CA: values["--tls-ca"], Certificate: values["--tls-cert"], Key: values["--tls-key"]}
+}
+
+func (s *scenario) restoreCell() {
+	backupPath := filepath.Join(s.t.TempDir(), "cell.backup")
+	celltest.RequireCommand(s.t, s.cell, "backup", "save", backupPath)
+	for _, replica := range s.cell.Replicas {
+		require.NoError(s.t, errors.Join(replica.Kill(), os.RemoveAll(replica.DataDirectory)))
+		celltest.RequireCommand(s.t, s.cell, "backup", "restore", backupPath, "--data-dir", replica.DataDirectory)
+	}
+	celltest.StartReplicas(s.t, s.cell.Replicas...)
+	s.cell.InitializeAbove(0)
+}
