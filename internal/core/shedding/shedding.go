@@ -32,8 +32,8 @@ const (
 	increaseGain = 0.1
 	decreaseGain = 0.015
 
-	// A member sheds all clients at once while its applier is later than stallFactor times the median, plus stallMargin.
-	// Unlike the delay, that lateness needs no lasting evidence, because no failover or other member causes it.
+	// A member sheds all clients at once while its applier is later than stallFactor times the median, plus
+	// stallMargin. Unlike the delay, that lateness needs no lasting evidence, because no other member causes it.
 	stallFactor = 2
 	stallMargin = 50 * time.Millisecond
 )
