@@ -44,7 +44,9 @@ type group struct {
 	// flagged holds the shards that are revoked, being prepared or held externally, or that have failed. irregular
 	// holds only the last two kinds.
 	flagged, irregular shardSet
-	surplusCount       int
+	// revocable holds the shards for which needsRevocation is true. A drain visits all its shards in each round.
+	revocable    shardSet
+	surplusCount int
 	// extraCosts holds the sum of ExtraCost over the active shards of each assignee, unless that is 0.
 	extraCosts     map[uint64]int
 	totalExtraCost int
@@ -86,6 +88,7 @@ func (g *group) setShard(index uint32, view state.ShardView) {
 	g.addExtraCost(s.set, int(view.ExtraCost)-int(s.ExtraCost))
 	s.ShardView = view
 	isIrregular := s.IsFailed || s.Failure.ExpiresAt != 0 || s.isHeldExternally()
+	g.revocable.setMembership(index, s.needsRevocation())
 	g.irregular.setMembership(index, isIrregular)
 	g.flagged.setMembership(index, isIrregular || s.IsRevoked || s.isPreparing())
 	g.classifyShard(index)

@@ -221,3 +221,28 @@ func TestMassCrashGivesEachReceiverTheShardsOfFewOwners(t *testing.T) {
 	f.requireBalance(workers[workerCount/2:]...)
 	require.Equal(t, len(ownerBySequencer), f.takeGrantCount())
 }
+
+func TestRoundRevokesOneCommandOfPreparedShardsByOwner(t *testing.T) {
+	const workerCount, shardsPerWorker = 512, 8
+	f := newFleet(t, fmt.Sprint("max_concurrent_moves:100000 shard_count:", workerCount*shardsPerWorker))
+	for index := range workerCount {
+		f.joinPreparing(fmt.Sprintf(`name:"w%d" labels:"zone=%d"`, index, index%2)).prepareTime = 0
+	}
+	f.runFor(settleTime)
+	f.changeGroup(`CORDON label:"zone=0"`)
+	for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
+		require.Nil(t, f.submit(requests[0]).Error)
+	}
+	require.EqualValues(t, 2*wire.MaxAssignmentsPerCommand, f.getInfo().PreparingCount)
+	for _, w := range f.workers {
+		f.sendReports(w)
+	}
+	require.Nil(t, f.submit(f.planner.Plan(f.machine)[0]).Error)
+	revokedOwnerCount := 0
+	for _, w := range f.workers {
+		if slices.ContainsFunc(f.listGrants(w), (*wire.ShardGrant).GetRevoked) {
+			revokedOwnerCount++
+		}
+	}
+	require.Equal(t, wire.MaxAssignmentsPerCommand/shardsPerWorker, revokedOwnerCount)
+}

@@ -137,12 +137,14 @@ func (r *round) queueBehindExternalHolders() {
 
 // evictIneligible takes every shard from the workers that are leaving or cordoned, even if no other can take it.
 func (r *round) evictIneligible() {
-	r.evictSelected(r.needsProvenReceiver, getFailureReceiverPriority)
-	r.evictSelected(func(*shard) bool { return true }, getDrainReceiverPriority)
+	r.evictSelected(func(index uint32) bool {
+		return r.irregular.contains(index) && r.needsProvenReceiver(r.getShard(index))
+	}, getFailureReceiverPriority)
+	r.evictSelected(func(uint32) bool { return true }, getDrainReceiverPriority)
 }
 
 // evictSelected is evictIneligible for the selected shards. getPriority orders their receivers.
-func (r *round) evictSelected(isSelected func(*shard) bool, getPriority func(*worker) priority) {
+func (r *round) evictSelected(isSelected func(index uint32) bool, getPriority func(*worker) priority) {
 	var receivers *workerHeap
 	for workerIndex := range r.workers {
 		donor, reason := &r.workers[workerIndex], wire.Event_WORKER_CORDONED
@@ -152,7 +154,7 @@ func (r *round) evictSelected(isSelected func(*shard) bool, getPriority func(*wo
 			continue
 		}
 		for _, index := range donor.candidates {
-			if !isSelected(r.getShard(index)) || !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
+			if !isSelected(index) || !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
 				continue
 			}
 			if receivers == nil {

@@ -1,6 +1,11 @@
 package planner
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // needsPreparation reports whether the owner of s is to keep it until receiver has prepared. It need not if it does
 // not serve s. It must not if the preparation is expected to fail, because the move may be one that cannot be omitted.
@@ -25,6 +30,7 @@ func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
 // resolvePreparations ends the preparations that are complete, overdue or no longer useful. A later round decides
 // anew on a shard whose preparation was cancelled.
 func (r *round) resolvePreparations() {
+	var prepared []preparedShard
 	for _, index := range r.flaggedIndexes {
 		s := r.getShard(index)
 		if !s.isPreparing() || s.set.kind != active || !r.canDecide(index) {
@@ -42,13 +48,36 @@ func (r *round) resolvePreparations() {
 		case isObsolete || mayHangPastExpiry || !successor.canCompletePreparation(s, owner):
 			r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
 		case s.Preparation.IsPrepared && !awaitsExpiry:
-			r.addAssignment(&wire.ShardAssignment{
-				Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE,
-			})
+			prepared = append(prepared, preparedShard{s.Owner, index})
 		case !s.Preparation.IsPrepared && r.LeaseClock >= s.Preparation.StartedAt+r.PrepareTimeout:
 			r.abandonPreparation(index, wire.ShardAssignment_TIME_OUT)
 			successor.health = failing
 		}
+	}
+	r.revokePrepared(prepared)
+}
+
+type preparedShard struct {
+	ownerID uint64
+	index   uint32
+}
+
+// revokePrepared makes one command of revocations, and leaves the other shards to later rounds. A revoked shard is
+// unserved until its release has been applied, so more would only wait in the cell's queues. It proceeds by owner, so
+// that one request can release all the shards of each.
+func (r *round) revokePrepared(prepared []preparedShard) {
+	if len(prepared) > wire.MaxAssignmentsPerCommand {
+		slices.SortFunc(prepared, func(a, b preparedShard) int {
+			return cmp.Or(cmp.Compare(a.ownerID, b.ownerID), cmp.Compare(a.index, b.index))
+		})
+	}
+	for position, s := range prepared {
+		if position < wire.MaxAssignmentsPerCommand && r.budget > 0 {
+			r.addAssignment(&wire.ShardAssignment{
+				Index: s.index, SessionId: r.getShard(s.index).Successor, Action: wire.ShardAssignment_REVOKE,
+			})
+		}
+		r.decided.add(s.index)
 	}
 }
 

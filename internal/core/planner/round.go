@@ -206,7 +206,7 @@ func (r *round) canDecide(index uint32) bool { return r.budget > 0 && !r.decided
 
 // canMove reports whether the budgets allow an assignment of the shard that is subject to MaxConcurrentMoves.
 func (r *round) canMove(index uint32) bool {
-	return r.canDecide(index) && (r.moveBudget > 0 || !r.getShard(index).needsRevocation())
+	return r.canDecide(index) && (r.moveBudget > 0 || !r.revocable.contains(index))
 }
 
 func (r *round) newReceiverHeap(getPriority func(*worker) priority, worstHealth health) *workerHeap {
