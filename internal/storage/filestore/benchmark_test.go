@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -31,4 +32,32 @@ func BenchmarkLargeWrites(b *testing.B) {
 	slices.Sort(waits)
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
+}
+
+// BenchmarkExport exports 200,000 values of 860 bytes, each of which has been overwritten about three times.
+func BenchmarkExport(b *testing.B) {
+	const keyCount = 200_000
+	store, err := Create(filepath.Join(b.TempDir(), "state"), newOptions(vfs.Default))
+	require.NoError(b, err)
+	defer store.Close()
+	value := make([]byte, 860)
+	for range 4 * keyCount {
+		batch := store.Buffered().NewBatch()
+		batch.Set(formatKey(3*rand.IntN(keyCount)), value)
+		require.NoError(b, batch.Commit(1))
+	}
+	require.NoError(b, store.Flush())
+	var exportedBytes int64
+	for b.Loop() {
+		exportedBytes = 0
+		require.NoError(b, store.ExportFlushedFiles(func(_ string, sizeBytes int64, content io.Reader) error {
+			exportedBytes += sizeBytes
+			_, err := io.Copy(io.Discard, content)
+			return err
+		}))
+	}
+	total := store.measureUsage()
+	b.ReportMetric(float64(exportedBytes)/1e6, "exported-MB")
+	b.ReportMetric(float64(total.liveBytes)/1e6, "live-MB")
+	b.ReportMetric(float64(total.liveBytes+total.garbageBytes)/1e6, "stored-MB")
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // ExportFiles flushes, and passes each file of the resulting state to visit.
-// Together they are a store that Open accepts. Writes continue meanwhile, and the content is not verified.
+// Together they are a store that Open accepts. Writes continue meanwhile, and the content need not be verified.
 func (s *Store) ExportFiles(visit disk.FileVisitor) error {
 	if err := s.Flush(); err != nil {
 		return err
@@ -25,14 +25,27 @@ func (s *Store) ExportFlushedFiles(visit disk.FileVisitor) error {
 	s.exportCount.Add(1)
 	defer s.exportCount.Add(-1)
 	defer exported.release()
+	var partitions []*partition
 	for _, p := range exported.partitions {
-		content := io.NewSectionReader(stoppableReader{p.file}, 0, int64(p.Length))
-		if err := visit(formatFileName(p.FileNumber), content.Size(), content); err != nil {
+		copied, err := s.exportPartition(p, visit)
+		if err != nil {
 			return err
 		}
+		if copied != nil {
+			partitions = append(partitions, copied)
+		}
 	}
-	manifest := s.encodeManifest(exported.partitions)
+	manifest := s.encodeManifest(partitions)
 	return visit(manifestName, int64(len(manifest)), bytes.NewReader(manifest))
+}
+
+// exportPartition returns the partition that describes the exported file, or nil if there is none.
+func (s *Store) exportPartition(p *partition, visit disk.FileVisitor) (*partition, error) {
+	if p.getGarbageBytes() >= int64(p.Length/exportedGarbageDivisor) {
+		return s.exportLiveRecords(p, visit)
+	}
+	content := io.NewSectionReader(stoppableReader{p.file}, 0, int64(p.Length))
+	return p, visit(formatFileName(p.FileNumber), content.Size(), content)
 }
 
 // stoppableReader reads committed bytes until the store stops.

@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
@@ -54,6 +56,16 @@ func appendRecord(buffer []byte, kind recordKind, key, value []byte) []byte {
 	buffer = append(append(buffer, key...), value...)
 	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+checksumBytes:], disk.CastagnoliTable))
 	return buffer
+}
+
+// computeValueLength returns the length of the value in a record of kindValue with recordBytes.
+func computeValueLength(keyLength int, recordBytes uint32) int {
+	remainingBytes := int(recordBytes) - checksumBytes - protowire.SizeVarint(uint64(keyLength)) - keyLength
+	length := remainingBytes - 1
+	for length > 0 && length+protowire.SizeVarint(uint64(length)<<recordKindBits) > remainingBytes {
+		length--
+	}
+	return max(length, 0)
 }
 
 // recordHeader has offsets from the start of a record. They are not verified.
