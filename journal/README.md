@@ -133,6 +133,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Security and operations
 
 - [tls](tls.md): Key exchange, identity, reloading and the admission of handshakes.
+- [workload-identities](workload-identities.md): A URI name can be a principal, and a client CA vouches for no role.
 - [local-users](local-users.md): A cell without TLS serves only its own user.
 - [audit-log](audit-log.md): Where changes and denials are recorded.
 - [health-conditions](health-conditions.md): Each state that refuses requests has a named condition.

@@ -182,7 +182,7 @@ func printCertificate(output io.Writer, certificate *x509.Certificate) {
 	if certificate.IsCA {
 		role, authorityKeyID = "CA", certificate.SubjectKeyId
 	}
-	fmt.Fprintf(output, "%q\n  role:    %s\n  starts:  %s\n  expires: %s\n  CA key:  %x\n  SHA-256: %x\n", certificate.Subject.CommonName,
+	fmt.Fprintf(output, "%q\n  role:    %s\n  starts:  %s\n  expires: %s\n  CA key:  %x\n  SHA-256: %x\n", pki.GetPrincipal(certificate),
 		role, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339), authorityKeyID, sha256.Sum256(certificate.Raw))
 	hosts := slices.Clone(certificate.DNSNames)
 	for _, address := range certificate.IPAddresses {

@@ -22,11 +22,12 @@ import (
 
 // serveFlags holds the settings of a replica before those that are text have been parsed.
 type serveFlags struct {
-	config    server.Config
-	peers     string
-	tls       tlsFlags
-	logLevel  slog.Level
-	logFormat string
+	config       server.Config
+	peers        string
+	tls          tlsFlags
+	clientCAFile string
+	logLevel     slog.Level
+	logFormat    string
 }
 
 func newServeCommand() *cobra.Command {
@@ -77,6 +78,8 @@ func (f *serveFlags) register(command *cobra.Command) {
 		"`address` at which clients reach --listen-http (default: that address, with the host in --peers instead of a wildcard)")
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
+	flags.StringVar(&f.clientCAFile, "tls-client-ca", "",
+		"PEM `file` with further CA certificates, which can vouch only for clients")
 	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")
 	flags.BoolVar(&config.Confirmations.CopiedDisk, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
 	flags.BoolVar(&config.Confirmations.DisputedState, "confirm-disputed-state", false, "declare that this replica's state is correct, although another replica has disputed it; also lets a damaged sole voter serve")
@@ -136,10 +139,14 @@ func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 		return newUsageError("%w", err)
 	}
 	if usesTLS, err := f.tls.isEnabled(); !usesTLS {
+		if err == nil && f.clientCAFile != "" {
+			err = newUsageError("--tls-client-ca requires --tls-ca, --tls-cert and --tls-key")
+		}
 		return err
 	}
 	config.Credentials, err = pki.Load(pki.Files{
 		CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, ReplicaName: config.Name, Logger: config.Logger,
+		ClientCA:  f.clientCAFile,
 		IsGateway: config.Role == server.RoleGateway,
 	})
 	return err

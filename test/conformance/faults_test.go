@@ -19,6 +19,8 @@ import (
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 )
 
+const workloadID = "spiffe://example.org/dispatch"
+
 // scenario is the cell of one script, and its clients.
 type scenario struct {
 	t           *testing.T
@@ -32,7 +34,7 @@ type scenario struct {
 func (s *scenario) injectFault(words []string) {
 	s.t.Helper()
 	switch words[0] {
-	case "start": // [tls] [faults] [single] [gateway]
+	case "start": // [tls] [workload_identity] [faults] [single] [gateway]
 		s.start(words[1:])
 	case "restart_primary":
 		s.cell.RestartPrimary()
@@ -70,6 +72,11 @@ func (s *scenario) start(flags []string) {
 	if slices.Contains(flags, "single") {
 		options.ReplicaCount = 1
 	}
+	hasWorkloadIdentity := slices.Contains(flags, "workload_identity")
+	if hasWorkloadIdentity {
+		s.clientFiles = pkitest.NewAuthority(s.t).IssueWorkload(workloadID)
+		options.Arguments = []string{"--tls-client-ca=" + s.clientFiles.CA}
+	}
 	s.cell = celltest.Start(s.t, options)
 	if slices.Contains(flags, "gateway") {
 		_, err := s.cell.AddGateway(celltest.NewContext(s.t), localcell.Addresses{})
@@ -79,7 +86,10 @@ func (s *scenario) start(flags []string) {
 	for _, replica := range s.cell.Replicas {
 		httpAddresses = append(httpAddresses, replica.HTTPAddress)
 	}
-	if options.TLS {
+	if hasWorkloadIdentity {
+		s.clientFiles.CA = s.cell.OperatorFiles.CA
+		celltest.RequireCommand(s.t, s.cell, "acl", "set", "/", workloadID, "read,write,lock")
+	} else if options.TLS {
 		s.clientFiles = s.cell.Authority.Issue("worker", pki.RoleOperator)
 	}
 	s.subjects = startAdapters(s.t, s.classPath, map[string]string{

@@ -19,13 +19,13 @@ func newBaseConfig() *tls.Config {
 
 // GatewayConfig returns the server configuration of the framed client protocol.
 func (c *Credentials) GatewayConfig() *tls.Config {
-	return c.newServerConfig(tls.RequireAndVerifyClientCert, verifyClientName)
+	return c.newServerConfig(tls.RequireAndVerifyClientCert, c.verifyClient)
 }
 
 // HTTPConfig returns the server configuration of the HTTP API. It admits a client without a
 // certificate, such as a health probe, for which IdentifyClient returns an empty principal.
 func (c *Credentials) HTTPConfig() *tls.Config {
-	config := c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
+	config := c.newServerConfig(tls.VerifyClientCertIfGiven, c.verifyClient)
 	// The order of the server decides, and most clients of HTTP/2 cannot offer it alone.
 	config.NextProtos = []string{"h2", "http/1.1"}
 	return config
@@ -88,7 +88,7 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func
 		current := c.getGeneration()
 		config := newBaseConfig()
 		config.Certificates = []tls.Certificate{current.certificate}
-		config.ClientCAs = current.roots
+		config.ClientCAs = current.clientRoots // verify limits the client CAs to the role client.
 		config.ClientAuth = clientAuth
 		config.VerifyConnection = verify
 		config.NextProtos = outer.NextProtos
@@ -98,11 +98,20 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func
 	return outer
 }
 
-func verifyClientName(state tls.ConnectionState) error {
+// verifyClient follows the verification of the chain, also in a resumed session.
+func (c *Credentials) verifyClient(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return nil
 	}
-	return validateName(state.PeerCertificates[0].Subject.CommonName)
+	leaf := state.PeerCertificates[0]
+	principal := GetPrincipal(leaf)
+	if principal == "" {
+		return fmt.Errorf("the certificate has no common name and %d URI names, expected one", len(leaf.URIs))
+	}
+	if role := GetRole(leaf); role != RoleClient && !c.current.Load().isTrusted(state.VerifiedChains) {
+		return fmt.Errorf("certificate %q has role %s, for which a client CA cannot vouch", principal, role)
+	}
+	return validateName(principal)
 }
 
 // anyReplica is not a valid name in a certificate or in a peer's preamble.
@@ -141,13 +150,9 @@ func (s sessionCache) Put(key string, session *tls.ClientSessionState) {
 }
 
 func (g *generation) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
-	intermediates := x509.NewCertPool()
-	for _, intermediate := range chain[1:] {
-		intermediates.AddCert(intermediate)
-	}
 	return chain[0].Verify(x509.VerifyOptions{
 		Roots:         g.roots,
-		Intermediates: intermediates,
+		Intermediates: newPool(chain[1:]),
 		KeyUsages:     []x509.ExtKeyUsage{usage},
 	})
 }

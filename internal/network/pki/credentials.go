@@ -27,6 +27,8 @@ type Files struct {
 	CA          string
 	Certificate string
 	Key         string
+	// ClientCA, unless it is empty, holds further CA certificates that can vouch only for the role client.
+	ClientCA string
 	// ReplicaName, unless it is empty, makes Load and each reload refuse a certificate that fails CheckReplica.
 	ReplicaName string
 	// IsGateway says that ReplicaName runs with --role gateway, and so may have a gateway certificate.
@@ -46,8 +48,8 @@ type Credentials struct {
 	lastProblem string
 }
 
-// fileContents holds the CA, certificate and key files.
-type fileContents [3][]byte
+// fileContents holds the CA, certificate, key and client CA files.
+type fileContents [4][]byte
 
 // generation is one version of the files, with the caches that must not outlive it.
 type generation struct {
@@ -57,12 +59,15 @@ type generation struct {
 	expiryTime  time.Time
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
-	sessions    tls.ClientSessionCache
+	// clientAuthorities and clientRoots add the client CAs to authorities and roots.
+	clientAuthorities []*x509.Certificate
+	clientRoots       *x509.CertPool
+	sessions          tls.ClientSessionCache
 	// replicaChains maps the DER form of a verified replica certificate to its chains.
 	replicaChains sync.Map
 }
 
-// Load reads files, all three of which are required.
+// Load reads files, of which only ClientCA is optional.
 func Load(files Files) (*Credentials, error) {
 	if files.CA == "" || files.Certificate == "" || files.Key == "" {
 		return nil, errors.New("TLS requires all three of a CA file, a certificate file and a key file")
@@ -116,7 +121,7 @@ func (c *Credentials) checkReplica(g *generation, name string) error {
 }
 
 // IsTrusted reports whether one of the chains that an earlier handshake verified is still unexpired
-// and ends in a trusted CA.
+// and ends in a CA that may vouch for the role of its certificate.
 func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
 	return c.getGeneration().isTrusted(chains)
 }
@@ -131,7 +136,11 @@ func (g *generation) isTrusted(chains [][]*x509.Certificate) bool {
 	now := time.Now()
 	isExpired := func(certificate *x509.Certificate) bool { return now.After(certificate.NotAfter) }
 	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
-		return !slices.ContainsFunc(chain, isExpired) && slices.ContainsFunc(g.authorities, chain[len(chain)-1].Equal)
+		authorities := g.authorities
+		if GetRole(chain[0]) == RoleClient {
+			authorities = g.clientAuthorities
+		}
+		return !slices.ContainsFunc(chain, isExpired) && slices.ContainsFunc(authorities, chain[len(chain)-1].Equal)
 	})
 }
 
@@ -168,7 +177,10 @@ func (c *Credentials) MaybeReload() {
 
 func (c *Credentials) reload() (isChanged bool, err error) {
 	var contents fileContents
-	for index, path := range []string{c.files.CA, c.files.Certificate, c.files.Key} {
+	for index, path := range []string{c.files.CA, c.files.Certificate, c.files.Key, c.files.ClientCA} {
+		if path == "" {
+			continue
+		}
 		if contents[index], err = ReadFile(path); err != nil {
 			return false, err
 		}
@@ -177,15 +189,9 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 	if current != nil && slices.EqualFunc(current.contents[:], contents[:], bytes.Equal) {
 		return false, nil
 	}
-	next := &generation{contents: contents, roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(0)}
-	if next.authorities, err = ParseCertificates(contents[0]); err != nil {
-		return false, fmt.Errorf("CA file %q: %w", c.files.CA, err)
-	}
-	for _, authority := range next.authorities {
-		if !authority.IsCA {
-			return false, fmt.Errorf("CA file %q: certificate %q is not a CA", c.files.CA, authority.Subject.CommonName)
-		}
-		next.roots.AddCert(authority)
+	next := &generation{contents: contents, sessions: tls.NewLRUClientSessionCache(0)}
+	if err := next.parseAuthorities(c.files); err != nil {
+		return false, err
 	}
 	if next.certificate, err = parseKeyPair(contents[1], contents[2]); err != nil {
 		return false, fmt.Errorf("certificate file %q and key file %q: %w", c.files.Certificate, c.files.Key, err)
@@ -205,6 +211,42 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 	next.expiryTime = next.computeExpiryTime()
 	c.current.Store(next)
 	return true, nil
+}
+
+// parseAuthorities takes the files from which g.contents was read.
+func (g *generation) parseAuthorities(files Files) (err error) {
+	g.authorities, err = parseBundle(files.CA, g.contents[0])
+	if err != nil {
+		return err
+	}
+	var clientOnly []*x509.Certificate
+	if files.ClientCA != "" {
+		clientOnly, err = parseBundle(files.ClientCA, g.contents[3])
+	}
+	g.clientAuthorities = slices.Concat(g.authorities, clientOnly)
+	g.roots, g.clientRoots = newPool(g.authorities), newPool(g.clientAuthorities)
+	return err
+}
+
+func parseBundle(path string, content []byte) ([]*x509.Certificate, error) {
+	authorities, err := ParseCertificates(content)
+	if err != nil {
+		return nil, fmt.Errorf("CA file %q: %w", path, err)
+	}
+	for _, authority := range authorities {
+		if !authority.IsCA {
+			return nil, fmt.Errorf("CA file %q: certificate %q is not a CA", path, authority.Subject.CommonName)
+		}
+	}
+	return authorities, nil
+}
+
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }
 
 // parseKeyPair is tls.X509KeyPair with a clear error for an encrypted key, in the PKCS #8 or the legacy form.

@@ -38,6 +38,15 @@ func GetRole(certificate *x509.Certificate) Role {
 	return RoleClient
 }
 
+// GetPrincipal returns the common name of certificate or, if it has none, its only URI name. Otherwise the result is
+// empty. It verifies nothing.
+func GetPrincipal(certificate *x509.Certificate) string {
+	if certificate.Subject.CommonName == "" && len(certificate.URIs) == 1 {
+		return certificate.URIs[0].String()
+	}
+	return certificate.Subject.CommonName
+}
+
 // IdentifyClient returns the client of a completed server handshake, and whether it has every permission. Without a
 // verified certificate the principal is empty.
 func IdentifyClient(state tls.ConnectionState) (principal string, isOperator bool) {
@@ -46,7 +55,7 @@ func IdentifyClient(state tls.ConnectionState) (principal string, isOperator boo
 	}
 	leaf := state.VerifiedChains[0][0]
 	role := GetRole(leaf)
-	return leaf.Subject.CommonName, role == RoleReplica || role == RoleOperator
+	return GetPrincipal(leaf), role == RoleReplica || role == RoleOperator
 }
 
 // ServesClients reports whether a certificate with the role is that of a member, and can have hosts.
@@ -102,5 +111,5 @@ func ExplainRejection(err error, config *tls.Config) error {
 		problem = "has expired"
 	}
 	return &tls.CertificateVerificationError{Err: fmt.Errorf("client certificate %q %s: its period is %s to %s, and the time here is %s",
-		leaf.Subject.CommonName, problem, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))}
+		GetPrincipal(leaf), problem, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))}
 }

@@ -2,7 +2,13 @@
 package pkitest
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,6 +57,26 @@ func (a *Authority) Reissue(files pki.Files, name string, role pki.Role) {
 	require.NoError(a.t, err)
 	replaceFile(a.t, files.Certificate, pair.CertificatePEM)
 	replaceFile(a.t, files.Key, pair.KeyPEM)
+}
+
+// IssueWorkload is like Issue, for a certificate that has uris as its only names, as a SPIFFE certificate does.
+func (a *Authority) IssueWorkload(uris ...string) pki.Files {
+	files := a.Issue("workload", pki.RoleClient)
+	pair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	require.NoError(a.t, err)
+	signer, err := tls.X509KeyPair(a.CertificatePEM, a.KeyPEM)
+	require.NoError(a.t, err)
+	template := *pair.Leaf
+	template.Subject, template.RawSubject = pkix.Name{Organization: []string{"SPIRE"}}, nil
+	for _, text := range uris {
+		uri, err := url.Parse(text)
+		require.NoError(a.t, err)
+		template.URIs = append(template.URIs, uri)
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, &template, signer.Leaf, pair.Leaf.PublicKey, signer.PrivateKey)
+	require.NoError(a.t, err)
+	replaceFile(a.t, files.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+	return files
 }
 
 // Load issues and loads a certificate.
