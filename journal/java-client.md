@@ -24,3 +24,16 @@ reads to notice a suspend, could expire a session. Watches that an outage had re
 
 **Drill.** `examples/java-worker/faults.drill` passed with three Java workers beside 100 Go workers, on two saturated cores. Only the worker that was paused beyond its lease
 joined again. The six kills of the primary and a 14 s pause of a backup cost no Java worker its session.
+
+**Timing.** Seconds, as the range of four alternating rounds including the first, against one replica of three without TLS, all on 12 cores. Every read was checked. Plain HTTP is the JDK's
+client over HTTP/1.1, with one connection for each call in progress, and without request IDs.
+
+| Files | Bytes | Calls at once | Write | Write, plain HTTP | Read | Read, plain HTTP |
+|---|---|---|---|---|---|---|
+| 2,000 | 100 | 1 | 4.0-6.6 | 5.5-7.1 | 0.9-1.3 | 2.8-3.1 |
+| 20,000 | 100 | 32 | 2.6-4.1 | 1.7-2.7 | 0.5-1.5 | 1.0-1.1 |
+| 300 | 262,144 | 1 | 1.6-2.1 | 1.5-2.0 | 0.3-0.8 | 0.6-0.9 |
+| 1,000 | 262,144 | 32 | 2.3-3.9 | 1.8-2.7 | 0.5-0.5 | 0.2-0.3 |
+
+The widest gaps are in the concurrent transfers of large files, up to 2.1 times. There one connection competes with 32, and the replica's window of 256 KiB admits one upload at a time.
+I have not measured how much each of these contributes.
