@@ -380,6 +380,38 @@ func (f *fleet) changeAtRandom(random *rand.Rand, workers []*worker) []*worker {
 	return workers
 }
 
+// requireCountsOfMoves compares the counts that entries maintain with the shards of each worker.
+func (f *fleet) requireCountsOfMoves() {
+	detail, total := f.execute(`get_group{path:"/g"}`).GetGroup(), [3]uint32{}
+	shardByIndex := map[uint32]*wire.ShardOwner{}
+	for _, shard := range f.execute(`list_shards{path:"/g" filter:ALL}`).GetShards().Owners {
+		shardByIndex[shard.Index] = shard
+	}
+	for _, info := range detail.Workers {
+		var movingCount, stuckCount uint32
+		for _, shard := range shardByIndex {
+			if shard.SessionId == info.SessionId && shard.Revoked {
+				movingCount++
+			}
+			if shard.SessionId == info.SessionId && shard.Stuck {
+				stuckCount++
+			}
+		}
+		require.Equal(f.tb, []uint32{movingCount, stuckCount}, []uint32{info.MovingCount, info.StuckCount})
+		total = [3]uint32{total[0] + movingCount, total[1] + stuckCount, total[2] + info.PreparingCount}
+	}
+	require.Equal(f.tb, total, [3]uint32{detail.Info.MovingCount, detail.Info.StuckCount, detail.Info.PreparingCount})
+	for _, shard := range shardByIndex {
+		if !shard.Revoked && shard.MoveReason != wire.Event_REQUESTED {
+			total[2]--
+		}
+	}
+	// The listing omits a shard beyond the shard count while a session outside the group holds it.
+	if f.execute(`get_usage{}`).GetUsage().SessionCount == uint64(detail.Info.WorkerCount) {
+		require.Zero(f.tb, total[2], "the count of preparations")
+	}
+}
+
 func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
 	seedCount := uint64(20)
 	if testing.Short() {
@@ -390,6 +422,7 @@ func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
 		var workers []*worker
 		for range 60 {
 			workers = f.changeAtRandom(random, workers)
+			f.requireCountsOfMoves()
 			if random.IntN(2) == 0 {
 				f.runFor(time.Duration(random.IntN(3)) * time.Second)
 			}

@@ -53,7 +53,7 @@ func (t *Table) RecordTransition(change locks.Transition) {
 	if w != nil {
 		w.addClaim(index, c)
 		if c.Sequencer != 0 {
-			t.setPreparation(w, index, preparation{})
+			t.setPreparation(g, index, preparation{})
 			t.announceGrant(w, index, c.Sequencer, cause)
 		}
 	}

@@ -24,9 +24,6 @@ func (t *Table) Load() error {
 			if w := t.findClaimant(g, index, c); w != nil {
 				t.reserveBlocks(g, index+1)
 				w.addClaim(index, c)
-				if c.Sequencer == 0 && g.getClaims(index).preparation.Revision != 0 {
-					w.preparationCount++
-				}
 			}
 			t.refreshShard(g, index, c.Lock, nil)
 		}
@@ -62,7 +59,9 @@ func (t *Table) loadGroupRecord(key, value []byte) error {
 		g.cordons[string(suffix[1:])] = true
 		t.cordonAndPinCount++
 	case tagGrant:
+		g.countShard(uint32(number), -1)
 		g.grants[uint32(number)] = decodeGrantStatus(&record)
+		g.countShard(uint32(number), 1)
 	case tagPreparation:
 		return t.loadPreparation(g, number, &record)
 	case tagShardSettings:
@@ -96,6 +95,5 @@ func (t *Table) loadPreparation(g *group, index uint64, record *codec.Decoder) e
 	}
 	t.reserveBlocks(g, uint32(index)+1)
 	g.setClaims(uint32(index), workerClaims{preparation: decodePreparation(record)})
-	g.preparationCount++
 	return record.GetError("preparation")
 }

@@ -30,16 +30,13 @@ func decodePreparation(record *codec.Decoder) (p preparation) {
 	return p
 }
 
-func (t *Table) setPreparation(successor *worker, index uint32, p preparation) {
-	g := successor.group
+func (t *Table) setPreparation(g *group, index uint32, p preparation) {
 	claims := g.getClaims(index)
 	if claims.preparation == p {
 		return
 	}
 	key := t.buildGroupNumberKey(g, tagPreparation, uint64(index))
-	countChange := uint32(replaceRecord(t, key, claims.preparation, p))
-	g.preparationCount += countChange
-	successor.preparationCount += countChange
+	replaceRecord(t, key, claims.preparation, p)
 	claims.preparation = p
 	g.setClaims(index, claims)
 	t.markShardChanged(g, index)
@@ -50,7 +47,7 @@ func (t *Table) beginPreparation(successor *worker, index uint32, reason wire.Ev
 	if successor.prepares {
 		t.emitWorkerEvent(wire.Event_SHARD_PREPARE, reason, successor, index, 0)
 	}
-	t.setPreparation(successor, index, preparation{
+	t.setPreparation(successor.group, index, preparation{
 		Revision: t.tx.Header.Revision, Reason: reason, StartedAt: t.tx.Header.LeaseClock,
 		IsPrepared: !successor.prepares,
 	})
@@ -61,7 +58,7 @@ func (t *Table) cancelPreparation(successor *worker, index uint32, cause wire.Ev
 	if successor.group.getClaims(index).preparation.Revision != 0 && successor.prepares {
 		t.emitWorkerEvent(wire.Event_SHARD_PREPARE_CANCELLED, cause, successor, index, 0)
 	}
-	t.setPreparation(successor, index, preparation{})
+	t.setPreparation(successor.group, index, preparation{})
 }
 
 func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *logwire.Caller) *wire.Error {
@@ -80,7 +77,7 @@ func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *log
 			t.failPreparation(w, report.Index, report.Failure)
 		default:
 			current.IsPrepared = true
-			t.setPreparation(w, report.Index, current)
+			t.setPreparation(g, report.Index, current)
 		}
 	}
 	return nil

@@ -51,18 +51,11 @@ func (t *Table) describeGroup(g *group) *wire.GroupInfo {
 	now := t.tx.Header.LeaseClock
 	info := &wire.GroupInfo{
 		Path: g.path, Settings: g.describe(), WorkerCount: uint32(len(g.workers)), MoveCount: g.moveCount,
-		FailureCount: g.failureCount,
+		FailureCount: g.failureCount, MovingCount: g.movingCount, PreparingCount: g.preparingCount,
+		StuckCount: t.countStuckShards(g),
 	}
 	t.countShardStates(g, info)
 	info.Starting = len(g.workers) > 0 && now < g.StartEndsAt && info.UnownedCount > 0
-	info.PreparingCount = g.preparationCount
-	for index, status := range g.grants {
-		info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
-		info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(now, g.ReleaseTimeout)))
-		if status.IsRevoked && g.getClaims(index).preparation.Revision != 0 {
-			info.PreparingCount--
-		}
-	}
 	for _, w := range g.workers {
 		info.FailingWorkerCount += uint32(codec.EncodeBool(now < w.failingUntil || t.isInCrashBackoff(w)))
 	}
@@ -118,7 +111,7 @@ func (t *Table) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo 
 		}
 		info := &wire.WorkerInfo{
 			SessionId: w.sessionID, Name: w.name, Host: w.host, Labels: slices.Clone(w.labels), Weight: w.weight,
-			Value: []byte(w.value), PreparingCount: w.preparationCount,
+			Value: []byte(w.value), PreparingCount: w.preparingCount, MovingCount: w.movingCount,
 			ShardCount: w.heldCount, Cost: uint64(w.heldCount), JoinedAtUnixUs: w.joinedAtUnixUs,
 			Cordoned: isCordoned(w), Leaving: w.isLeaving, Unresponsive: t.isUnresponsive(w.session),
 			Failing: t.tx.Header.LeaseClock < w.failingUntil, FailureCount: w.failureCount, LastFailure: w.lastFailure,
@@ -132,7 +125,7 @@ func (t *Table) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo 
 	return infos
 }
 
-// countIrregularClaims adds the costs, moves and preparations of g to infos, which describes the first of workers. It
+// countIrregularClaims adds the costs and the stuck moves of g to infos, which describes the first of workers. It
 // visits the stored records of shards, because the workers of one page can hold all shards.
 func (t *Table) countIrregularClaims(g *group, workers []*worker, infos []*wire.WorkerInfo) {
 	infoByWorker := make(map[*worker]*wire.WorkerInfo, len(infos))
@@ -144,14 +137,15 @@ func (t *Table) countIrregularClaims(g *group, workers []*worker, infos []*wire.
 			info.Cost += uint64(settings.ExtraCost)
 		}
 	}
+	if t.countStuckShards(g) == 0 {
+		return
+	}
 	for index, status := range g.grants {
-		claims := g.getClaims(index)
-		if info := infoByWorker[claims.owner]; info != nil {
-			info.MovingCount += uint32(codec.EncodeBool(status.IsRevoked))
-			info.StuckCount += uint32(codec.EncodeBool(status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout)))
+		if !status.IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout) {
+			continue
 		}
-		if info := infoByWorker[claims.successor]; info != nil && status.IsRevoked {
-			info.PreparingCount -= uint32(codec.EncodeBool(claims.preparation.Revision != 0))
+		if info := infoByWorker[g.getClaims(index).owner]; info != nil {
+			info.StuckCount++
 		}
 	}
 }

@@ -172,7 +172,11 @@ func storeShardRecord[Record indexedRecord](
 }
 
 func (t *Table) setGrantStatus(g *group, index uint32, status grantStatus) {
-	storeShardRecord(t, g, tagGrant, g.grants, index, status)
+	if g.grants[index] != status {
+		g.countShard(index, -1)
+		storeShardRecord(t, g, tagGrant, g.grants, index, status)
+		g.countShard(index, 1)
+	}
 }
 
 func (s grantStatus) appendEncoded(buffer []byte) []byte {

@@ -10,8 +10,8 @@ import (
 )
 
 // A read holds the mutex that entries need, so it must not visit the locks of a whole group. Entries maintain each
-// shard's owner and each worker's count of shards. Only what follows from the lease clock is left to a read: which
-// workers are unresponsive, and which of the limited number of stored failures are current.
+// shard's owner and the counts of shards and moves. Only what follows from the lease clock is left to a read: which
+// workers are unresponsive, and which of the stored failures are current.
 
 func getShardBit(index uint32) uint64 { return 1 << (index % ShardsPerBlock) }
 
@@ -39,7 +39,43 @@ func (g *group) setClaims(index uint32, claims workerClaims) {
 	if claims.owner != nil {
 		ownerSession = claims.owner.session
 	}
+	g.countShard(index, -1)
 	block.claims.shards[index%ShardsPerBlock], block.claims.ownerSessions[index%ShardsPerBlock] = claims, ownerSession
+	g.countShard(index, 1)
+}
+
+// countShard adds a shard to the counts of g and of its workers if change is 1, and removes it if change is -1. A pair
+// of calls surrounds each change of its claims or of its grantStatus.
+func (g *group) countShard(index uint32, change int) {
+	claims, status := g.getClaims(index), g.grants[index]
+	if status.IsFailed && change > 0 {
+		g.failedGrants[index] = struct{}{}
+	} else if status.IsFailed {
+		delete(g.failedGrants, index)
+	}
+	switch {
+	case status.IsRevoked:
+		g.movingCount += uint32(change)
+		if claims.owner != nil {
+			claims.owner.movingCount += uint32(change)
+		}
+		g.revokedCounts[status.RevokedAt] += uint32(change)
+		if g.revokedCounts[status.RevokedAt] == 0 {
+			delete(g.revokedCounts, status.RevokedAt)
+		}
+	case claims.preparation.Revision != 0 && claims.successor != nil:
+		g.preparingCount += uint32(change)
+		claims.successor.preparingCount += uint32(change)
+	}
+}
+
+func (t *Table) countStuckShards(g *group) (stuckCount uint32) {
+	for revokedAt, count := range g.revokedCounts {
+		if (grantStatus{IsRevoked: true, RevokedAt: revokedAt}).IsStuck(t.tx.Header.LeaseClock, g.ReleaseTimeout) {
+			stuckCount += count
+		}
+	}
+	return stuckCount
 }
 
 func (t *Table) hasUnresponsiveOwner(g *group, index uint32) bool {
@@ -74,8 +110,8 @@ func (t *Table) iterateFailingShards(g *group) iter.Seq[uint32] {
 				return
 			}
 		}
-		for index, status := range g.grants {
-			if _, isVisited := g.shardFailures[index]; isVisited || !status.IsFailed {
+		for index := range g.failedGrants {
+			if _, isVisited := g.shardFailures[index]; isVisited {
 				continue
 			}
 			if t.getIrregularState(g, index) == wire.ShardOwner_FAILING && !yield(index) {

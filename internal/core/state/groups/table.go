@@ -126,11 +126,16 @@ type group struct {
 	// From scannedCount on it can lack the claims of other sessions that are older than the shard.
 	blocks       []shardBlock
 	scannedCount uint32
-	// preparationCount counts the preparations in blocks.
-	preparationCount uint32
+	moveCounts
+	// revokedCounts counts the revoked grants by RevokedAt. failedGrants holds the shards whose grant has IsFailed.
+	revokedCounts map[time.Duration]uint32
+	failedGrants  map[uint32]struct{}
 	// version is Table.version at the last change, and settingsVersion at the last invalidatePlans.
 	version, settingsVersion uint64
 }
+
+// moveCounts counts, for a group or a worker, the revoked grants and the preparations of shards that are not revoked.
+type moveCounts struct{ movingCount, preparingCount uint32 }
 
 // shardBlock has one bit for each of ShardsPerBlock shards.
 type shardBlock struct {
@@ -199,8 +204,7 @@ type worker struct {
 	crashKeys crashKeys
 	// Derived from the claims.
 	claimCount, heldCount uint32
-	// preparationCount counts the preparations of the shards whose successor the worker is.
-	preparationCount uint32
+	moveCounts
 }
 
 func newGroup(path string) *group {
@@ -208,6 +212,7 @@ func newGroup(path string) *group {
 		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{},
 		shardSettings: map[uint32]shardSettings{},
 		shardFailures: map[uint32]shardFailure{}, workerByID: map[uint64]*worker{},
+		revokedCounts: map[time.Duration]uint32{}, failedGrants: map[uint32]struct{}{},
 		GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
 	}
 }
@@ -294,6 +299,7 @@ func (g *group) trimBlocks() {
 	if 2*blockCount < cap(g.blocks) { // Neither a slice nor a map frees memory when it shrinks.
 		g.blocks, g.grants = slices.Clone(g.blocks), maps.Collect(maps.All(g.grants))
 		g.shardFailures = maps.Collect(maps.All(g.shardFailures))
+		g.failedGrants = maps.Collect(maps.All(g.failedGrants))
 	}
 }
 
