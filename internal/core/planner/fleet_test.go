@@ -42,6 +42,8 @@ type fleet struct {
 	unownedReleaseCount, refusalCount int
 	// releaseCauses holds the cause of the last release of each shard.
 	releaseCauses map[uint32]wire.Event_Cause
+	// observeEvent may be nil.
+	observeEvent func(*wire.Event)
 }
 
 type worker struct {
@@ -102,6 +104,9 @@ func (f *fleet) applyUnobserved(body *logwire.Entry) state.Output {
 func (f *fleet) apply(body *logwire.Entry) state.Output {
 	output := f.applyUnobserved(body)
 	for position, event := range output.Events {
+		if f.observeEvent != nil {
+			f.observeEvent(event)
+		}
 		switch w, index := f.workers[event.SessionId], event.Group.GetIndex(); event.Type {
 		case wire.Event_LOCK_ACQUIRED:
 			require.Zero(f.tb, f.owners[index])
