@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -31,6 +32,8 @@ type contendedLock struct {
 	*apiClient
 	cell                          *celltest.Cell
 	holderID, sequencer, waiterID string
+	// gatewayFormat is the state format that the handlers of startGateway see, or 0 for the newest.
+	gatewayFormat uint32
 }
 
 func newContendedLock(t *testing.T) *contendedLock {
@@ -62,7 +65,7 @@ func (l *contendedLock) release() { l.releaseLock("/l", l.holderID, l.sequencer)
 func (l *contendedLock) startGateway(intercept func(request *wire.Request, execute func() *wire.Response) *wire.Response) *apiClient {
 	getPosition := func() (uint64, uint32) {
 		status := decodeResponse[apijson.ReplicaStatus](l.send("GET /v1/status", ""))
-		return uint64(status.AppliedIndex), wire.StateFormatVersion
+		return uint64(status.AppliedIndex), cmp.Or(l.gatewayFormat, wire.StateFormatVersion)
 	}
 	service := serviceFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
 		return intercept(request, func() *wire.Response {
@@ -284,6 +287,29 @@ func TestWaitOfAFailedReplicaEndsAtItsDeadline(t *testing.T) {
 		}
 		require.Empty(t, lock.getLock("/l").Holders)
 	}
+}
+
+// A member of 65b3af6 rejects a request with an unknown field.
+func TestWaitDuringAnUpgradeUsesOnlyFormat5(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.gatewayFormat = wire.StateFormat5
+	upgrading := lock.startGateway(func(request *wire.Request, execute func() *wire.Response) *wire.Response {
+		if request.GetAcquireAttempt() != nil {
+			return wire.NewErrorResponse(wire.Code_INVALID_ARGUMENT, "the request has an unknown field")
+		}
+		return execute()
+	})
+	for _, headers := range keyVariants {
+		(<-lock.startWait(t.Context(), upgrading, 20, headers...)).requireError(http.StatusConflict, "lock_held")
+		require.Empty(t, lock.getLock("/l").Waiters)
+	}
+	(<-lock.startWait(t.Context(), upgrading, longWaitMs, keyHeader)).requireError(http.StatusConflict, "cancelled")
+
+	wait := lock.startWait(t.Context(), upgrading, longWaitMs, keyHeader+"-2")
+	lock.waitForWaiterCount("/l", 1)
+	lock.release()
+	require.Equal(t, (<-wait).getField("sequencer"),
+		(<-lock.startWait(t.Context(), upgrading, longWaitMs, keyHeader+"-2")).getField("sequencer"))
 }
 
 func TestWaitEndsWithItsSession(t *testing.T) {
