@@ -36,4 +36,9 @@ client over HTTP/1.1, with one connection for each call in progress, and without
 | 1,000 | 262,144 | 32 | 2.3-3.9 | 1.8-2.7 | 0.5-0.5 | 0.2-0.3 |
 
 The widest gaps are in the concurrent transfers of large files, up to 2.1 times. There one connection competes with 32, and the replica's window of 256 KiB admits one upload at a time.
-I have not measured how much each of these contributes.
+I have not measured how much each of these contributes. Reading each body into one array of its final size, which saves two copies, was not kept: 2,000 large reads on
+two cores took 1.5-3.6 s with it and 1.9-2.9 s without, apart from the first round.
+
+**Under kills.** In one run, 1,000 clients in two JVMs each held a lock and made two calls a second, under TLS, while the primary was killed ten times. The machine's 12 cores were
+short of CPU. The p99 of the two JVMs was 147 and 180 ms, with no error and no jeopardy. The drill's 1,000 Go workers had 235 ms in the same run. That is no exact comparison: they
+ran the task `counter`, and the last Java clients started halfway through the 30 s.
