@@ -17,10 +17,10 @@ type Event struct {
 	Path, SessionName              []byte
 }
 
-func (e *Event) newMessage() *wire.Event {
+func (e *Event) newMessage(path string) *wire.Event {
 	return &wire.Event{
 		Type: e.Type, Cause: e.Cause, Mode: e.Mode, Revision: e.Revision, Sequencer: e.Sequencer,
-		SessionId: e.SessionID, TimeUnixUs: e.TimeUnixUs, Path: string(e.Path), SessionName: string(e.SessionName),
+		SessionId: e.SessionID, TimeUnixUs: e.TimeUnixUs, Path: path, SessionName: string(e.SessionName),
 	}
 }
 

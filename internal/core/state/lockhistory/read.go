@@ -62,6 +62,29 @@ func newPageResponse(page *wire.LockHistory) *wire.Response {
 	return &wire.Response{Result: &wire.Response_LockHistory{LockHistory: page}}
 }
 
+// eventRing keeps the latest events of one lock, without their path.
+type eventRing struct {
+	events     []Event
+	addedCount int
+}
+
+func (r *eventRing) add(event *Event) {
+	replaced := &r.events[r.addedCount%len(r.events)]
+	sessionName := append(replaced.SessionName[:0], event.SessionName...)
+	*replaced = *event
+	replaced.Path, replaced.SessionName = nil, sessionName
+	r.addedCount++
+}
+
+// moveTo empties the ring, and appends its events to messages, oldest first.
+func (r *eventRing) moveTo(messages []*wire.Event, path []byte) []*wire.Event {
+	for index := max(r.addedCount-len(r.events), 0); index < r.addedCount; index++ {
+		messages = append(messages, r.events[index%len(r.events)].newMessage(string(path)))
+	}
+	r.addedCount = 0
+	return messages
+}
+
 // readEvents returns the retained events of the lock at path in both generations, newest first.
 func (t *Table) readEvents(view kv.Reader, h *txn.Header, path []byte, tableMutex sync.Locker) ([]*wire.Event, error) {
 	journal := &h.LockJournal
@@ -70,21 +93,17 @@ func (t *Table) readEvents(view kv.Reader, h *txn.Header, path []byte, tableMute
 	}
 	bucket, generation := selectBucket(journal, path), h.LockHistory.Generation
 	var events []*wire.Event
-	generationStart := 0
+	latest := eventRing{events: make([]Event, t.tx.Bounds.LockHistoryRingSize)}
 	collect := func(event *Event) {
-		if event.Revision > h.Revision || !bytes.Equal(event.Path, path) {
-			return
+		if event.Revision <= h.Revision && bytes.Equal(event.Path, path) {
+			latest.add(event)
 		}
-		if uint64(len(events)-generationStart) == t.tx.Bounds.LockHistoryRingSize {
-			events = slices.Delete(events, generationStart, generationStart+1)
-		}
-		events = append(events, event.newMessage())
 	}
 	for _, written := range []blockRange{
 		{generation - 1, bucket, journal.PreviousStartRound, journal.GenerationStartRound},
 		{generation, bucket, journal.GenerationStartRound, countBucketTurns(journal, bucket, journal.TurnCount)},
 	} {
-		generationStart = len(events)
+		events = latest.moveTo(events, path)
 		err := visitBlocks(view, t.omitCompactedBlocks(written),
 			func(_, _, encoded []byte) error { return decodeEvents(encoded, collect) })
 		if err != nil {
@@ -92,6 +111,7 @@ func (t *Table) readEvents(view kv.Reader, h *txn.Header, path []byte, tableMute
 		}
 	}
 	err := t.readTail(view, h, bucket, tableMutex, collect)
+	events = latest.moveTo(events, path)
 	slices.Reverse(events)
 	return events, err
 }
