@@ -70,4 +70,4 @@ took 0.30, 0.33 and 0.33 cores with a warm cache, against 0.30, 0.31 and 0.33.
 event rewrites its lock's head, with up to seven earlier events. That is 19 of the 53 MB/s that this load writes to the disk. One record for each entry, folded into
 each lock's ring after several events, would avoid it. It needs a state format, pending events in memory that every read and restart must merge, and gains
 nothing for a lock that is used once. It is not built, because the large fleet is at half of the threshold. At twenty times the reference rates, `Apply` takes 0.58 to 0.70 cores on
-this machine, so that load is where it would matter.
+this machine, so that load is where it would matter. The history [has since moved to hashed buckets](lock-history.md).

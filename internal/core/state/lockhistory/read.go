@@ -70,7 +70,8 @@ type eventRing struct {
 
 func (r *eventRing) add(event *Event) {
 	replaced := &r.events[r.addedCount%len(r.events)]
-	sessionName := append(replaced.SessionName[:0], event.SessionName...)
+	sessionName := replaced.SessionName[:0]
+	sessionName = append(sessionName, event.SessionName...)
 	*replaced = *event
 	replaced.Path, replaced.SessionName = nil, sessionName
 	r.addedCount++
