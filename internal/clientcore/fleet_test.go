@@ -294,6 +294,12 @@ func TestSendIntervalBoundsPacketsOnlyWhileRepliesAreLate(t *testing.T) {
 	require.Equal(t, normalLatency, logStatistics(t, f).getLatencyPercentile(100))
 	setInterval(0, queueDelay)
 	require.Equal(t, normalLatency+queueDelay, logStatistics(t, f).getLatencyPercentile(100))
+
+	const busyReadInterval = 10 * time.Millisecond
+	f = newFleet(*fleetSeed, 1, busyReadInterval)
+	setInterval(interval, queueDelay)
+	maxPacketCount := int(duration/busyReadInterval)/maxPacedCopyCount + renewalCount + keepaliveCount
+	require.LessOrEqual(t, logStatistics(t, f).packetCount, maxPacketCount, "a busy client fills its packets")
 }
 
 func TestRandomFaultsAreDeterministicAndLeaveNothingBehind(t *testing.T) {

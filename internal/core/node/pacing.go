@@ -19,6 +19,10 @@ const (
 	minPacedConnectionCount = 128
 	// Polls are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
 	loadWindow = 64 * time.Millisecond
+	// pacedLoadWindow replaces loadWindow while they are paced, because those rounds are then rarer.
+	pacedLoadWindow = 3 * loadWindow
+	// congestedPollInterval is the longest time between two polls while a read index is late.
+	congestedPollInterval = 8 * time.Millisecond
 )
 
 // loadMeter is a ring of the times of the latest requests. nextIndex has the oldest.
@@ -40,9 +44,9 @@ func (m *loadMeter) recordRound(now time.Duration) {
 	}
 }
 
-func (m *loadMeter) isLoaded(now time.Duration) bool {
+func (m *loadMeter) isLoaded(now, window time.Duration) bool {
 	oldest := m.requestTimes[m.nextIndex]
-	return oldest != 0 && now-oldest <= loadWindow
+	return oldest != 0 && now-oldest <= window
 }
 
 // deferredMessage is a message that no request waits for. Under load it shares the frame of the next other message to
@@ -57,7 +61,11 @@ type deferredMessage struct {
 func (n *Node) IsPaced() bool { return n.isPaced }
 
 func (n *Node) updatePacing() {
-	n.isPaced = n.PollInterval > 0 && n.load.isLoaded(n.now) && n.view.Primary != "" &&
+	window := loadWindow
+	if n.isPaced {
+		window = pacedLoadWindow
+	}
+	n.isPaced = n.PollInterval > 0 && n.load.isLoaded(n.now, window) && n.view.Primary != "" &&
 		n.replica != nil && n.getBusiestConnectionCount() >= minPacedConnectionCount
 }
 
@@ -71,14 +79,26 @@ func (n *Node) getBusiestConnectionCount() uint32 {
 // BeginPoll reports whether the driver takes the input of its clients before the next round. A poll may be a quarter
 // of the interval early or late, so that it usually shares the wake-up and the frames of another input.
 func (n *Node) BeginPoll(now time.Duration) bool {
-	if n.isPaced && now < n.polledAt+n.PollInterval*3/4 {
+	if n.isPaced && now < n.getEarliestPollTime(now) {
 		return false
 	}
 	n.polledAt, n.hasPolled = now, true
 	return true
 }
 
-func (n *Node) getPollDeadline() time.Duration { return n.polledAt + n.PollInterval*5/4 }
+// getEarliestPollTime is later while a read index is late. A queue on a link or in a peer thus makes the frames between
+// the members fewer and larger, and the next poll shares the wake-up of the reply. See journal/packet-counts.md.
+func (n *Node) getEarliestPollTime(now time.Duration) time.Duration {
+	delay := n.PollInterval * 3 / 4
+	if n.router.IsReadIndexLate(now) {
+		delay = max(delay, congestedPollInterval)
+	}
+	return n.polledAt + delay
+}
+
+func (n *Node) getPollDeadline() time.Duration {
+	return max(n.polledAt+n.PollInterval*5/4, n.getEarliestPollTime(n.now))
+}
 
 func (n *Node) sendToPeer(peer string, message *peerwire.PeerMessage) {
 	if n.isPaced && n.Core() != nil && n.Core().IsDeferrable(message) {

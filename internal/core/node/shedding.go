@@ -14,7 +14,7 @@ func (n *Node) flushShedder() {
 	hasManyClients := n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount
 	n.shedder.Flush(shedding.Conditions{
 		Now: n.now, HasPrimary: n.view.Primary != "", IsPrimary: n.view.Primary == n.name,
-		IsLoaded:      hasManyClients && n.clientLoad.isLoaded(n.now),
+		IsLoaded:      hasManyClients && n.clientLoad.isLoaded(n.now, loadWindow),
 		ApplyLag:      n.replica.getApplyLag(),
 		SendsRequests: !n.isPaced || n.hasPolled,
 	})

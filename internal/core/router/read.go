@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ const confirmationTimeout = 4 * readRetryInterval
 type readGroup struct {
 	calls    []*Call
 	sequence uint64
+	sentAt   time.Duration
 	// answer is a primary's reply to this request or a later one, received at answeredAt; nil before it.
 	answer      *peerwire.ReadIndex
 	answeredAt  time.Duration
@@ -36,6 +38,8 @@ type reader struct {
 	sentAt                          time.Duration
 	appliedIndex                    uint64
 	confirmers                      confirmerSet
+	// minLatency is the shortest time to the confirmation of a group since restartReads, or 0 before the first.
+	minLatency time.Duration
 	// timedOut, which has no calls, is set from a confirmationTimeout until the voters confirm its answer after all.
 	timedOut *readGroup
 }
@@ -65,7 +69,7 @@ func (r *Router) requestReadIndex() {
 		call.Timeline.recordSend(r.now)
 	}
 	if len(reads.fresh) > 0 {
-		reads.groups = append(reads.groups, readGroup{calls: reads.fresh, sequence: reads.sentSequence})
+		reads.groups = append(reads.groups, readGroup{calls: reads.fresh, sequence: reads.sentSequence, sentAt: r.now})
 		reads.fresh = make([]*Call, 0, len(reads.fresh))
 	}
 	// The primary exchanges frames with every voter anyway.
@@ -77,6 +81,14 @@ func (r *Router) requestReadIndex() {
 	sendRequest := func(peer string) { r.effects.Send(peer, &peerwire.PeerMessage{ReadIndexRequest: request}) }
 	r.SendUpstream(&peerwire.PeerMessage{ReadIndexRequest: request})
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
+}
+
+// IsReadIndexLate reports whether reads have waited for their confirmed index for longer than the fastest ones on the
+// current route.
+func (r *Router) IsReadIndexLate(now time.Duration) bool {
+	reads := &r.reader
+	index := slices.IndexFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
+	return index >= 0 && reads.minLatency > 0 && now-reads.groups[index].sentAt > reads.minLatency
 }
 
 // checkConfirmationTimeout detects that this replica reaches the primary but no majority, which the primary may still
@@ -135,6 +147,8 @@ func (r *Router) receiveReadIndex(peer string, reply *peerwire.ReadIndex) {
 			group.answer, group.isConfirmed = reply, true // The voters have changed, or the primary has a lease now.
 		}
 		if group.isConfirmed {
+			latency := max(r.now-group.sentAt, 1)
+			reads.minLatency = min(cmp.Or(reads.minLatency, latency), latency)
 			for _, call := range group.calls {
 				call.Timeline.recordConfirmation(r.now)
 			}
@@ -175,6 +189,7 @@ func (r *Router) restartReads() {
 		calls = append(calls, group.calls...)
 	}
 	reads.fresh, reads.groups, reads.timedOut = slices.Concat(calls, reads.fresh), nil, nil
+	reads.minLatency = 0
 }
 
 func (r *Router) expireReads() {

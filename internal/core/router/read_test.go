@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,4 +132,20 @@ func TestLeasedIndexNeedsNoConfirmer(t *testing.T) {
 	f.takeAskedPeers()
 	f.submit(newRead())
 	require.Equal(t, []string{"primary"}, f.takeAskedPeers())
+}
+
+func TestReadIndexIsLateOnlyBeyondTheFastestOne(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	f := newReadFixture(t)
+	f.submit(newRead())
+	f.advanceTime(roundTrip)
+	require.False(t, f.router.IsReadIndexLate(f.now), "the round trip is unknown")
+	f.answerRead(1, "primary", "gateway", "partner")
+	f.submit(newRead())
+	f.advanceTime(roundTrip)
+	require.False(t, f.router.IsReadIndexLate(f.now))
+	f.advanceTime(time.Millisecond)
+	require.True(t, f.router.IsReadIndexLate(f.now))
+	f.answerRead(2, "primary", "gateway", "partner")
+	require.False(t, f.router.IsReadIndexLate(f.now))
 }

@@ -34,6 +34,31 @@ func TestPollsArePacedOnlyUnderLoadFromManyClients(t *testing.T) {
 	}
 }
 
+func TestLateReadIndexesMakeThePollsRarer(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.clientWeight = 1000
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		const requestInterval = 200 * time.Microsecond
+		c, gateway, batchCount := s.addClient(), hosts[1], 0
+		c.endpoints = []*host{gateway}
+		sendReads := func(duration time.Duration) {
+			for range duration / requestInterval {
+				c.startCall(newGetRequest(filePaths[0]), progressTimeout, func(*operation) {})
+				s.runFor(requestInterval)
+			}
+		}
+		sendReads(requestInterval)
+		s.runFor(time.Second)
+		sendReads(readStreamDuration)
+		s.linkLatency += 5 * time.Millisecond
+		sendReads(readStreamDuration)
+		gateway.process.node.ObserveReads = func(*state.Machine, []*router.Call, uint64) { batchCount++ }
+		sendReads(readStreamDuration)
+		maxCount := int(readStreamDuration/node.DefaultPollInterval) * 2 / 3
+		s.requireTrue(batchCount <= maxCount, fmt.Sprintf("the gateway polls at most %d times, not %d", maxCount, batchCount))
+	})
+}
+
 // checkPollPacing sends a stream of reads to gateway, and then a lone one. It returns the primary's rounds during the stream.
 func (s *simulation) checkPollPacing(primary, gateway *host, isPacingExpected bool) (streamRoundCount int) {
 	const requestInterval = 100 * time.Microsecond
