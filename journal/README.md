@@ -89,6 +89,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [self-clocked-clients](self-clocked-clients.md): Clients pace themselves under a bound from the gateway.
 - [proportional-pacing](proportional-pacing.md): That bound grows with the overload, notifications share packets, and why a full link still costs a second.
 - [pacing-only-a-full-link](pacing-only-a-full-link.md): Lossy clients and short stalls no longer pace everybody, and the controllers that failed.
+- [packet-counts](packet-counts.md): A serving voter's packets by kind, why a queue of 35 ms doubles them, and datagrams in the floor.
 - [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.
 - [recovery-from-overload](recovery-from-overload.md): A cell with little spare CPU recovers its sessions.
 - [bursts-after-a-failover](bursts-after-a-failover.md): The packets that follow a failover.

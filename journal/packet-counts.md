@@ -1,0 +1,58 @@
+# The packets of a serving voter
+
+**Problem.** Under kills, three voters carry all clients. They sent about 12,000 packets a second, of which their clients' calls explained 8,500.
+
+**Method.** `tcpdump` on each member's link, for 6 s of `rookline` with kills, TLS and 50,000 files. The members had a network namespace each on one machine, with an MTU of 1,500.
+A segment that the kernel splits later counts once.
+
+| Packets a second on one of three serving voters | Out | In |
+|---|---|---|
+| Clients: frames. 6,830 are calls, 500 renewals, and 200 probes of standby connections | 7,800-8,100 | 7,570-7,850 |
+| Clients: bare acknowledgements | 220-240 | **7,600-7,880** |
+| The two voters that alternate as the primary: frames | 950-1,270 | 1,120-1,430 |
+| The same: bare acknowledgements, mostly of appends above one segment | 450-460 | 170-180 |
+| Other serving voters, as confirmers of reads: frames and acknowledgements | 220-1,240 | 220-1,240 |
+| Total | 10,300-11,100 | 17,600-17,700 |
+| Further packets after segmentation | 1,250-1,360 | 1,170-1,220 |
+
+For two seconds after the first kill, the replacement of lost standby connections adds 400-900 packets a second.
+
+**In a collapse, 70% of the outgoing packets are bare acknowledgements:** 8,700 of the 12,500 that the link carried. The kernel acknowledges a request that has no reply after 40 ms,
+and a read needs the same link for its read index. A queue of 35 ms therefore doubles the packets, and keeps itself. No socket option lengthens those 40 ms.
+A link that carries less than twice the load thus survives only stalls of about 60 ms.
+
+## Changes
+
+| Change | Effect by itself |
+|---|---|
+| The next poll waits, for up to 8 ms, while a read index is later than the fastest one | In the second after a kill behind a limit of 12,500, the frames to peers fell from 1,900-2,300 to 1,200-1,600 a second. In the simulator, with links of 15,000 that stall, the p99 was 318-621 ms against 499-802. With a bound of 5 ms it was 456-932. The simulator's figures are from a version that waited for every read index |
+| `TCP_QUICKACK=0` after each write | See [pacing-only-a-full-link](pacing-only-a-full-link.md) |
+
+The comparison with the fastest index keeps a distant member at its normal interval.
+
+## Not kept
+
+| Attempt | Result |
+|---|---|
+| A client's second renewal is early by a random time | It removes waves of about 800 packets a second in a fleet that starts together. No p99 improved, and one of eight seeds of `pause with little CPU and TLS` did not recover in time |
+| Standby connections are probed every 20 s instead of 10, with later TCP keepalives | It would save 1% of the packets, and a silent standby would be replaced later than its test allows |
+| A client probes its standby before it hedges, and hedges only if that answers much sooner | 1,377-2,305 ms in collapses of the simulator, which is within their spread |
+| No probes at all | The same collapses still cost 1,950-2,610 ms |
+
+## Datagrams
+
+Datagrams would remove the acknowledgements in both directions. We tried them in the [floor](baseline-at-scale.md#method), with AES-GCM, 240 one-core generators and one run each.
+
+| Multiple of the reference load | TCP: p99 (ms); busy cores of a serving machine | Datagrams |
+|---|---|---|
+| 1 | 66; 1.25 | |
+| 4/3 | 34; 1.47 | 90; 1.15 |
+| 2 | 34; 1.82 | 73; 1.32 |
+| 3 | | 47; 1.55 |
+
+The p99 follows the hosts' steal, not the protocol. Datagrams save 22-27% of the machine's CPU, and three times the load costs what 1.5 times costs with TCP.
+They were not built, because TCP carried twice the load on these machines, and `rookline` had a p99 of 73 ms under 20 kills there, with 200,000 files and the new pacing.
+For the same reason the two voters that alternate as the primary still have no clients.
+
+**Limit.** On one busy machine, a limit of 12,500 outgoing packets a second still has a p99 of 2,000-2,500 ms. One collapse causes that, within the first seconds after the first or second kill.
+That limit is only 1.2 times the load. The generator's lag was 35-98 ms in those runs, so the machine's own stalls probably start the collapse.
