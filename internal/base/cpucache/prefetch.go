@@ -20,6 +20,9 @@ func PrefetchBytes(data []byte) {
 	}
 }
 
+// PrefetchString is Prefetch for the first cache line of text.
+func PrefetchString(text string) { Prefetch(unsafe.StringData(text)) }
+
 // PrefetchAll is Prefetch for every cache line of *target.
 func PrefetchAll[Target any](target *Target) {
 	PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(target)), unsafe.Sizeof(*target)))

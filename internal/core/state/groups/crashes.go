@@ -149,9 +149,14 @@ func (t *Table) includeCrashPeriod(record crashRecord) {
 // isInCrashBackoff reports whether w may be the restart of a worker whose session has recently expired.
 func (t *Table) isInCrashBackoff(w *worker) bool { return t.findCrashBackoff(w).endsAt != 0 }
 
+// mayBeInCrashBackoff is false if no backoff applies to a worker that joined by joinedAt.
+func (t *Table) mayBeInCrashBackoff(joinedAt time.Duration) bool {
+	return t.tx.Header.LeaseClock < t.crashesEndAt && joinedAt > t.crashesBeginAt
+}
+
 // findCrashBackoff returns the record whose backoff applies to w, or a zero one.
 func (t *Table) findCrashBackoff(w *worker) crashRecord {
-	if t.tx.Header.LeaseClock >= t.crashesEndAt || w.joinedAt <= t.crashesBeginAt {
+	if !t.mayBeInCrashBackoff(w.joinedAt) {
 		return crashRecord{} // This saves a read of a large group four lookups for each worker.
 	}
 	for _, key := range w.crashKeys {

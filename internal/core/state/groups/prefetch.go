@@ -1,10 +1,9 @@
 package groups
 
 import (
-	"runtime"
 	"strconv"
-	"time"
 
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -19,9 +18,9 @@ const assignmentsPerPrefetch = 64
 
 // prefetchState is scratch space.
 type prefetchState struct {
-	slab.Prefetcher
 	blocks     []*shardBlock
 	offsets    []uint32
+	claims     []*workerClaims
 	workers    []*worker
 	pathHashes []uint32
 }
@@ -32,38 +31,44 @@ func (p *prefetchState) addShard(g *group, index uint32) {
 	}
 }
 
-// loadShards loads the added shards, and the workers that hold or await them.
+// loadShards loads the added shards and workers, and the workers that hold or await those shards.
 func (p *prefetchState) loadShards() {
 	for _, block := range p.blocks {
-		p.KeepLoad(block.held + block.version)
+		cpucache.PrefetchAll(block)
 	}
 	for position, block := range p.blocks {
-		if offset := p.offsets[position]; block.claims != nil && block.shardVersions != nil {
-			claims := &block.claims.shards[offset]
-			p.workers = append(p.workers, claims.owner, claims.successor)
-			p.KeepLoad(uint64(claims.preparation.StartedAt) + uint64(block.claims.ownerSessions[offset]) +
-				block.shardVersions[offset])
+		offset := p.offsets[position]
+		if block.claims != nil && block.ownerSessions != nil && block.shardVersions != nil {
+			p.claims = append(p.claims, &block.claims[offset])
+			cpucache.PrefetchAll(&block.claims[offset])
+			cpucache.Prefetch(&block.ownerSessions[offset])
+			cpucache.Prefetch(&block.shardVersions[offset])
 		}
 	}
-	p.loadWorkers()
+	for _, claims := range p.claims {
+		p.workers = append(p.workers, claims.owner, claims.successor)
+	}
+	prefetchWorkers(p.workers)
 	clear(p.blocks)
-	p.blocks, p.offsets = p.blocks[:0], p.offsets[:0]
+	clear(p.claims)
+	clear(p.workers)
+	p.blocks, p.offsets, p.claims, p.workers = p.blocks[:0], p.offsets[:0], p.claims[:0], p.workers[:0]
 }
 
-// loadWorkers loads the elements of p.workers that are not nil.
-func (p *prefetchState) loadWorkers() {
-	for _, w := range p.workers {
+// prefetchWorkers loads the elements of workers that are not nil, with their names and values. It reads only fields
+// that never change.
+func prefetchWorkers(workers []*worker) {
+	for _, w := range workers {
 		if w != nil {
-			p.KeepLoad(w.sessionID + uint64(w.joinedAt) + uint64(len(w.labels)) + uint64(w.claimCount))
+			cpucache.PrefetchAll(w)
 		}
 	}
-	for _, w := range p.workers {
+	for _, w := range workers {
 		if w != nil {
-			p.KeepLoad(w.loadText())
+			cpucache.PrefetchString(w.name)
+			cpucache.PrefetchString(w.value)
 		}
 	}
-	clear(p.workers)
-	p.workers = p.workers[:0]
 }
 
 // PrefetchClaims loads the shards of claims.
@@ -87,7 +92,7 @@ func (t *Table) prefetchAssignments(g *group, assignments []*wire.ShardAssignmen
 	}
 	for _, w := range p.workers {
 		if w != nil {
-			p.KeepLoad(t.sessions.Get(w.session).ID)
+			cpucache.PrefetchAll(t.sessions.Get(w.session))
 		}
 	}
 	for _, w := range p.workers {
@@ -99,47 +104,11 @@ func (t *Table) prefetchAssignments(g *group, assignments []*wire.ShardAssignmen
 	t.locks.PrefetchPaths(p.pathHashes)
 }
 
-// prefetchOwnerSessions loads the sessions of the owners from startIndex to endIndex. Reads may call it concurrently.
-func (t *Table) prefetchOwnerSessions(g *group, startIndex, endIndex uint32) {
-	var loadedSum time.Duration
-	for index := startIndex; index < min(endIndex, g.getIndexLimit()); index += ShardsPerBlock {
-		if claims := g.blocks[index/ShardsPerBlock].claims; claims != nil {
-			for _, owner := range &claims.ownerSessions {
-				if owner != slab.None {
-					loadedSum += t.sessions.Get(owner).Deadline
-				}
-			}
+// prefetchDeadlines loads the deadlines of the sessions that are not slab.None. Reads may call it concurrently.
+func (t *Table) prefetchDeadlines(sessions []slab.Reference) {
+	for _, r := range sessions {
+		if r != slab.None {
+			cpucache.Prefetch(t.sessions.Get(r))
 		}
 	}
-	runtime.KeepAlive(loadedSum)
-}
-
-// prefetchWorkers loads the fields of the workers that Describe reads.
-func (p *ShardPage) prefetchWorkers() {
-	var loadedSum int
-	for position := range p.shards {
-		for _, w := range [...]*worker{p.shards[position].owner, p.shards[position].successor} {
-			if w != nil {
-				loadedSum += int(w.sessionID) + len(w.value)
-			}
-		}
-	}
-	for position := range p.shards {
-		for _, w := range [...]*worker{p.shards[position].owner, p.shards[position].successor} {
-			if w != nil {
-				loadedSum += int(w.loadText())
-			}
-		}
-	}
-	runtime.KeepAlive(loadedSum)
-}
-
-// loadText returns the sum of the first bytes of the name and the value.
-func (w *worker) loadText() (loadedSum uint64) {
-	for _, text := range [...]string{w.name, w.value} {
-		if text != "" {
-			loadedSum += uint64(text[0])
-		}
-	}
-	return loadedSum
 }

@@ -56,8 +56,10 @@ func (t *Table) describeGroup(g *group) *wire.GroupInfo {
 	}
 	t.countShardStates(g, info)
 	info.Starting = len(g.workers) > 0 && now < g.StartEndsAt && info.UnownedCount > 0
-	for _, w := range g.workers {
-		info.FailingWorkerCount += uint32(codec.EncodeBool(now < w.failingUntil || t.isInCrashBackoff(w)))
+	if now < g.maxFailingUntil || t.mayBeInCrashBackoff(g.maxJoinedAt) {
+		for _, w := range g.workers {
+			info.FailingWorkerCount += uint32(codec.EncodeBool(now < w.failingUntil || t.isInCrashBackoff(w)))
+		}
 	}
 	return info
 }

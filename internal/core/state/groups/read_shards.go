@@ -60,9 +60,12 @@ func (t *Table) CopyShardPage(request *wire.ListShards) (*ShardPage, *wire.Error
 	remainingLookups := codec.GetPageSize(request.PageSize)
 	page := &ShardPage{shardCount: g.ShardCount}
 	page.shards = make([]listedShard, 0, min(remainingLookups, int(g.getIndexLimit())))
-	startIndex := uint32(min(firstIndex, wire.MaxShardCount))
-	t.prefetchOwnerSessions(g, startIndex, startIndex+uint32(remainingLookups))
-	for index := range t.iterateCandidates(g, request.Filter, startIndex) {
+	var prefetchedEnd uint32
+	for index := range t.iterateCandidates(g, request.Filter, uint32(min(firstIndex, wire.MaxShardCount))) {
+		if owners := g.blocks[index/ShardsPerBlock].ownerSessions; index >= prefetchedEnd && owners != nil {
+			t.prefetchDeadlines(owners[index%ShardsPerBlock:])
+			prefetchedEnd = (index/ShardsPerBlock + 1) * ShardsPerBlock
+		}
 		state, isUnscanned := t.getIrregularState(g, index), g.scannedCount <= index && index < g.ShardCount
 		if !isUnscanned && !isListed(index, state, g.isHeld(index)) {
 			continue
@@ -106,9 +109,11 @@ func (t *Table) copyShard(g *group, index uint32, state wire.ShardOwner_State) l
 func (p *ShardPage) Describe() *wire.ShardList {
 	owners := make([]wire.ShardOwner, len(p.shards))
 	list := &wire.ShardList{ShardCount: p.shardCount, NextPageToken: p.nextPageToken}
-	p.prefetchWorkers()
 	list.Owners = slices.Grow(list.Owners, len(owners))
 	for position := range p.shards {
+		if position%ShardsPerBlock == 0 {
+			p.prefetchWorkers(position)
+		}
 		shard, owner := &p.shards[position], &owners[position]
 		owner.Index, owner.State, owner.Cost = shard.index, shard.state, 1+shard.extraCost
 		owner.Revoked, owner.Stuck, owner.LastFailure = shard.isRevoked, shard.isStuck, shard.lastFailure
@@ -123,6 +128,15 @@ func (p *ShardPage) Describe() *wire.ShardList {
 		list.Owners = append(list.Owners, owner)
 	}
 	return list
+}
+
+// prefetchWorkers loads the workers of up to ShardsPerBlock shards, from startPosition on.
+func (p *ShardPage) prefetchWorkers(startPosition int) {
+	workers := make([]*worker, 0, 2*ShardsPerBlock)
+	for position := startPosition; position < min(startPosition+ShardsPerBlock, len(p.shards)); position++ {
+		workers = append(workers, p.shards[position].owner, p.shards[position].successor)
+	}
+	prefetchWorkers(workers)
 }
 
 func (t *Table) getWorkerShards(request *wire.GetWorkerShards, response *wire.Response) *wire.Error {

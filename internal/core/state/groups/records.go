@@ -80,6 +80,7 @@ func (g *group) decode(record *codec.Decoder) {
 }
 
 func (t *Table) writeWorker(w *worker) {
+	w.group.includeWorkerTimes(w)
 	t.value = codec.AppendNumbers(t.value[:0], uint64(w.weight), codec.EncodeBool(w.isPrivileged),
 		codec.EncodeBool(w.isLeaving),
 		uint64(w.joinedAt), uint64(w.joinedAtUnixUs), uint64(w.failingUntil), uint64(w.failureBackoff), w.failureCount)

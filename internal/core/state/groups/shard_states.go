@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -28,19 +29,19 @@ func (g *group) getClaims(index uint32) workerClaims {
 	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].claims == nil {
 		return workerClaims{}
 	}
-	return g.blocks[index/ShardsPerBlock].claims.shards[index%ShardsPerBlock]
+	return g.blocks[index/ShardsPerBlock].claims[index%ShardsPerBlock]
 }
 
 func (g *group) setClaims(index uint32, claims workerClaims) {
 	block, ownerSession := &g.blocks[index/ShardsPerBlock], slab.None
 	if block.claims == nil {
-		block.claims = new(blockClaims)
+		block.claims, block.ownerSessions = new([ShardsPerBlock]workerClaims), new([ShardsPerBlock]slab.Reference)
 	}
 	if claims.owner != nil {
 		ownerSession = claims.owner.session
 	}
 	g.countShard(index, -1)
-	block.claims.shards[index%ShardsPerBlock], block.claims.ownerSessions[index%ShardsPerBlock] = claims, ownerSession
+	block.claims[index%ShardsPerBlock], block.ownerSessions[index%ShardsPerBlock] = claims, ownerSession
 	g.countShard(index, 1)
 }
 
@@ -79,10 +80,10 @@ func (t *Table) countStuckShards(g *group) (stuckCount uint32) {
 }
 
 func (t *Table) hasUnresponsiveOwner(g *group, index uint32) bool {
-	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].claims == nil {
+	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].ownerSessions == nil {
 		return false
 	}
-	owner := g.blocks[index/ShardsPerBlock].claims.ownerSessions[index%ShardsPerBlock]
+	owner := g.blocks[index/ShardsPerBlock].ownerSessions[index%ShardsPerBlock]
 	return owner != slab.None && t.isUnresponsive(owner)
 }
 
@@ -143,12 +144,21 @@ func (t *Table) countShardStates(g *group, info *wire.GroupInfo) {
 	info.UnservedCount = info.UnownedCount + info.FailingShardCount + unresponsiveCount
 }
 
+func (t *Table) listUnresponsiveWorkers(g *group) (workers []*worker) {
+	const prefetchDistance = 32
+	for position, session := range g.workerSessions {
+		cpucache.Prefetch(t.sessions.Get(g.workerSessions[min(position+prefetchDistance, len(g.workers)-1)]))
+		if t.isUnresponsive(session) {
+			workers = append(workers, g.workers[position])
+		}
+	}
+	return workers
+}
+
 // countUnresponsiveShards counts the shards below the shard count whose owner is unresponsive.
 func (t *Table) countUnresponsiveShards(g *group) (shardCount uint32) {
-	for _, w := range g.workers {
-		if w.heldCount > 0 && t.isUnresponsive(w.session) {
-			shardCount += w.heldCount
-		}
+	for _, w := range t.listUnresponsiveWorkers(g) {
+		shardCount += w.heldCount
 	}
 	for index := g.ShardCount; shardCount > 0 && index < g.getIndexLimit(); index++ {
 		shardCount -= uint32(codec.EncodeBool(t.hasUnresponsiveOwner(g, index)))
@@ -169,8 +179,8 @@ func (t *Table) newUnservedFinder(g *group) *unservedFinder {
 	for index := range t.iterateFailingShards(g) {
 		f.failingByBlock[index/ShardsPerBlock] |= getShardBit(index)
 	}
-	for _, w := range g.workers {
-		if w.heldCount > 0 && t.isUnresponsive(w.session) {
+	for _, w := range t.listUnresponsiveWorkers(g) {
+		if w.heldCount > 0 {
 			f.isUnresponsive = append(f.isUnresponsive, make([]bool, max(int(w.session)+1-len(f.isUnresponsive), 0))...)
 			f.isUnresponsive[w.session] = true
 		}
@@ -181,10 +191,10 @@ func (t *Table) newUnservedFinder(g *group) *unservedFinder {
 // findCandidates returns the bits of the unserved shards of a block, and possibly of disabled and removed ones.
 func (f *unservedFinder) findCandidates(block *shardBlock, blockIndex uint32) uint64 {
 	candidates := ^block.held | f.failingByBlock[blockIndex]
-	if len(f.isUnresponsive) == 0 || block.claims == nil {
+	if len(f.isUnresponsive) == 0 || block.ownerSessions == nil {
 		return candidates
 	}
-	for offset, owner := range &block.claims.ownerSessions {
+	for offset, owner := range block.ownerSessions {
 		if int(owner) < len(f.isUnresponsive) && f.isUnresponsive[owner] {
 			candidates |= 1 << offset
 		}

@@ -112,9 +112,12 @@ type group struct {
 	moveCount, failureCount uint64
 	formerSizes             []GroupSize
 
-	// workers is in order of session ID.
-	workers    []*worker
-	workerByID map[uint64]*worker
+	// workers is in order of session ID. workerSessions holds their sessions, so that a count need not visit them.
+	workers        []*worker
+	workerSessions []slab.Reference
+	// No worker has joined after maxJoinedAt, or has a later failingUntil than maxFailingUntil.
+	maxJoinedAt, maxFailingUntil time.Duration
+	workerByID                   map[uint64]*worker
 	// cordons holds worker names, and labels after labelCordonPrefix.
 	cordons       map[string]bool
 	pins          map[uint32]string
@@ -142,19 +145,14 @@ type shardBlock struct {
 	held, external uint64
 	// workerClaimCount counts the claims of workers on the shards of the block.
 	workerClaimCount int
-	// claims is nil until the first claim of a worker.
-	claims *blockClaims
+	// claims saves the lookup of a shard's lock. ownerSessions holds the session of each owner in it, or slab.None, for
+	// the search for unserved shards. Both are nil until the first claim of a worker.
+	claims        *[ShardsPerBlock]workerClaims
+	ownerSessions *[ShardsPerBlock]slab.Reference
 	// These are Table.version at the block's creation, at its last change, and at that of each shard.
 	// shardVersions is nil until the first change.
 	createdVersion, version uint64
 	shardVersions           *[ShardsPerBlock]uint64
-}
-
-// blockClaims holds the claims of workers on the shards of a block, so that finding one needs no lookup of a lock.
-type blockClaims struct {
-	shards [ShardsPerBlock]workerClaims
-	// ownerSessions holds the session of each owner, or slab.None. A search for unserved shards reads only these.
-	ownerSessions [ShardsPerBlock]slab.Reference
 }
 
 // workerClaims holds the worker that holds a shard under sequencer, and the one that waits for it. Each may be nil.
@@ -237,15 +235,22 @@ func (t *Table) insertWorker(w *worker) {
 	w.crashKeys = newCrashKeys(w)
 	index, _ := w.group.searchWorker(w.sessionID)
 	w.group.workers, w.group.workerByID[w.sessionID] = slices.Insert(w.group.workers, index, w), w
+	w.group.workerSessions = slices.Insert(w.group.workerSessions, index, w.session)
+	w.group.includeWorkerTimes(w)
 	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
 	slices.SortFunc(memberships, func(a, b *worker) int { return cmp.Compare(a.group.path, b.group.path) })
 	t.workersBySession[w.sessionID] = memberships
 	t.workerCount.Add(1)
 }
 
+func (g *group) includeWorkerTimes(w *worker) {
+	g.maxJoinedAt, g.maxFailingUntil = max(g.maxJoinedAt, w.joinedAt), max(g.maxFailingUntil, w.failingUntil)
+}
+
 func (t *Table) removeWorker(w *worker) {
 	index, _ := w.group.searchWorker(w.sessionID)
 	w.group.workers = slices.Delete(w.group.workers, index, index+1)
+	w.group.workerSessions = slices.Delete(w.group.workerSessions, index, index+1)
 	delete(w.group.workerByID, w.sessionID)
 	t.workersBySession[w.sessionID] = deleteElement(t.workersBySession[w.sessionID], w)
 	if len(t.workersBySession[w.sessionID]) == 0 {

@@ -1,6 +1,7 @@
 package locks
 
 import (
+	"github.com/rookline/lockcell/internal/base/cpucache"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/slab"
 )
@@ -33,13 +34,13 @@ func (t *Table) prefetchSessionClaims(owner *sessions.Session) {
 // prefetchLocks loads the first and the last claim of each lock, with their sessions. Each loop takes one step along
 // the references, for all locks.
 func (t *Table) prefetchLocks(locks []slab.Reference) {
-	p, claims := &t.prefetcher, t.prefetchedClaims[:0]
+	claims := t.prefetchedClaims[:0]
 	for _, r := range locks {
-		p.KeepLoad(uint64(t.get(r).waiterCount))
+		cpucache.PrefetchAll(t.get(r))
 	}
 	for _, r := range locks {
 		l := t.get(r)
-		p.KeepLoad(uint64(t.text.GetFirstByte(l.path)))
+		cpucache.PrefetchBytes(t.text.Get(l.path))
 		if l.claims.First != slab.None {
 			claims = append(claims, t.claims.Get(l.claims.First))
 		}
@@ -48,17 +49,17 @@ func (t *Table) prefetchLocks(locks []slab.Reference) {
 		}
 	}
 	for _, c := range claims {
-		p.KeepLoad(c.Sequencer + uint64(c.hash))
+		cpucache.PrefetchAll(c)
 	}
 	for _, c := range claims {
-		owner := t.sessions.Get(c.Session)
-		p.KeepLoad(owner.ID + uint64(owner.ClaimCount) + uint64(t.text.GetFirstByte(c.value)))
+		cpucache.PrefetchAll(t.sessions.Get(c.Session))
+		cpucache.PrefetchBytes(t.text.Get(c.value))
 		if c.lockLinks.Previous != slab.None {
-			p.KeepSlot(&t.claimByOwner, hashOwner(c.Lock, c.Session))
+			t.claimByOwner.Prefetch(hashOwner(c.Lock, c.Session))
 		}
 	}
 	for _, r := range locks {
-		p.KeepSlot(&t.byPathHash, t.hashPath(r))
+		t.byPathHash.Prefetch(t.hashPath(r))
 	}
 	for _, c := range claims {
 		t.PrefetchOwner(t.sessions.Get(c.Session))

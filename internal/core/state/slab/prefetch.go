@@ -1,5 +1,7 @@
 package slab
 
+import "github.com/rookline/lockcell/internal/base/cpucache"
+
 // Prefetcher loads slab records into the CPU's cache. The cache misses of one short loop overlap,
 // while those of a command follow each other.
 type Prefetcher struct {
@@ -28,10 +30,8 @@ func (p *Prefetcher) FindReferences(index *Index) []Reference {
 	return p.references
 }
 
-// KeepLoad takes a value from a record, so that the compiler keeps its load.
-func (p *Prefetcher) KeepLoad(value uint64) { p.loadedSum += value }
-
-// KeepSlot loads the first slot of index for hash.
-func (p *Prefetcher) KeepSlot(index *Index, hash uint32) {
-	p.loadedSum += uint64(index.prefetchSlot(hash))
+// Prefetch starts loading the first slot for hash.
+func (x *Index) Prefetch(hash uint32) {
+	slots := x.getSlots()
+	cpucache.Prefetch(&slots[slots.getFirstIndex(hash)])
 }

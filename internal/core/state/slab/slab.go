@@ -149,14 +149,6 @@ func (a *Arena) Get(s Span) []byte {
 	return requirePage(a.pages[s.firstUnit/arenaUnitsPerPage])[s.firstUnit%arenaUnitsPerPage*arenaUnitBytes:][:s.length]
 }
 
-// GetFirstByte returns 0 if s is empty.
-func (a *Arena) GetFirstByte(s Span) byte {
-	if s.length == 0 {
-		return 0
-	}
-	return a.Get(s)[0]
-}
-
 // Release makes the block of s available again.
 func (a *Arena) Release(s Span) {
 	if s.length > 0 {
