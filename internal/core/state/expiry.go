@@ -34,12 +34,13 @@ func (m *Machine) performExpiryBatch(commandCount int, body *logwire.Entry) {
 	if !hasExpiryBatch {
 		limits.recordCount = max(budget/txn.ChangeWork, smallStepRecordCount)
 	}
-	sessionLimits := limits
-	if hasExpiryBatch && m.tx.Header.Format >= wire.StateFormat6 {
+	sessionLimits, removeSession := limits, m.removeSession
+	if hasExpiryBatch && body.ExtraExpiryBudgets > 0 && m.tx.Header.Format >= wire.StateFormat6 {
+		removeSession = m.removeSessionOfBacklog
 		sessionLimits.work *= 1 + int(min(body.ExtraExpiryBudgets, MaxExtraExpiryBudgets))
 	}
 	countRecords := func(r slab.Reference) int { return m.sessions.Get(r).CountRecords() }
-	m.performSteps(sessionLimits, m.sessions.FindRemovable, m.removeSession, countRecords)
+	m.performSteps(sessionLimits, m.sessions.FindRemovable, removeSession, countRecords)
 	m.performSteps(limits, m.locks.FindDueLock, m.locks.EndLockDelay, m.locks.GetWaiterCount)
 	m.performSteps(limits, m.locks.FindDueWaiter, m.locks.ExpireWaiter, m.locks.CountAffectedWaiters)
 	// A command retains at most two results, so removal keeps up with any load.

@@ -56,6 +56,9 @@ func (g *logGenerator) drawEntry() *logwire.Entry {
 	entry.ExtendLeases = drawValue(g.t, "extend", false, false, false, true)
 	entry.OutageMs = drawValue[uint32](g.t, "outage", 0, 250, 500, 2000)
 	entry.DefersDueWork = g.defersDueWork && rapid.Bool().Draw(g.t, "defer due work")
+	if g.defersDueWork {
+		entry.ExtraExpiryBudgets = drawValue[uint32](g.t, "extra expiry budgets", 0, 0, 1)
+	}
 	return entry
 }
 

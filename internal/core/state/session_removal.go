@@ -78,6 +78,20 @@ func (m *Machine) removeSession(r slab.Reference) {
 	m.sessions.Delete(r)
 }
 
+// removeSessionOfBacklog is removeSession, except that it defers a newly expired session whose locks nobody awaits.
+// That costs a fraction of its removal, which then follows those of the other expired sessions.
+func (m *Machine) removeSessionOfBacklog(r slab.Reference) {
+	s := m.sessions.Get(r)
+	if m.deferredRemovals[s.ID] != nil || s.CountRecords() == 0 || s.ClaimCount > smallStepRecordCount ||
+		m.locks.HoldsAwaitedLock(s) {
+		m.removeSession(r)
+		return
+	}
+	m.deferRemoval(r, removal{})
+	m.tx.Work.AddDeletion()
+	m.tx.Work.AddDeletion()
+}
+
 func (m *Machine) deferRemoval(r slab.Reference, progress removal) {
 	s := m.sessions.Get(r)
 	m.groups.RecordSessionCrashes(s)

@@ -219,3 +219,31 @@ func TestExtraExpiryBudgetsEnlargeASliceFromFormat6On(t *testing.T) {
 		require.EqualValues(t, sessionCount-sessionsPerBudget*test.expectedBudgetCount, h.Usage().SessionCount)
 	}
 }
+
+func TestBacklogOfExpiriesHandsOverAwaitedLocksFirst(t *testing.T) {
+	const sessionCount, sessionsPerWaiter = 2000, 10
+	h := newHarness(t, 0)
+	var awaitedPaths []string
+	for index := range sessionCount {
+		path := fmt.Sprint("/lock/", index)
+		h.requireSuccess(newRequest(&wire.Acquire{Path: path, SessionId: h.openSession("")}))
+		if index%sessionsPerWaiter == sessionsPerWaiter-1 {
+			awaitedPaths = append(awaitedPaths, path)
+		}
+	}
+	h.advanceClock(time.Second)
+	waiterID := h.openSession("")
+	for _, path := range awaitedPaths {
+		h.requireSuccess(newRequest(&wire.Acquire{Path: path, SessionId: waiterID, Wait: true}))
+	}
+	h.applyLogEntry(&logwire.Entry{ClockAdvanceNs: int64(wire.DefaultSessionLease - time.Second), DefersDueWork: true})
+	lastWait := newRequest(&wire.WaitLock{Path: awaitedPaths[len(awaitedPaths)-1], SessionId: waiterID})
+	for h.Read(lastWait, nil).GetAcquire().GetSequencer() == 0 {
+		h.reopen()
+		h.applyLogEntry(&logwire.Entry{ExtraExpiryBudgets: 1})
+	}
+	require.Greater(t, h.Usage().SessionCount, uint64(sessionCount/2))
+	h.completeDueWork()
+	require.Equal(t, []uint64{1, uint64(len(awaitedPaths))}, []uint64{h.Usage().SessionCount, h.Usage().LockClaimCount})
+	require.NoError(t, h.VerifyRecords(func(_, _ []byte) error { return nil }))
+}

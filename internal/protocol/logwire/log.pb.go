@@ -107,6 +107,7 @@ type Entry struct {
 	// From state format 5 on, drops the lock and watch histories before the commands, because they alone fill the disks.
 	DropsHistories bool `protobuf:"varint,13,opt,name=drops_histories,json=dropsHistories,proto3" json:"drops_histories,omitempty"`
 	// From state format 6 on, the entry's slice removes expired sessions with this many further budgets of work.
+	// Unless it is 0, the sessions whose locks have waiters go first.
 	ExtraExpiryBudgets uint32 `protobuf:"varint,14,opt,name=extra_expiry_budgets,json=extraExpiryBudgets,proto3" json:"extra_expiry_budgets,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

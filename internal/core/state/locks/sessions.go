@@ -40,6 +40,16 @@ func (t *Table) RemoveSessionClaims(owner *sessions.Session) {
 	}
 }
 
+// HoldsAwaitedLock reports whether owner holds a lock that has a waiter.
+func (t *Table) HoldsAwaitedLock(owner *sessions.Session) bool {
+	for c := range t.IterateSessionClaims(owner) {
+		if c.Sequencer != 0 && t.get(c.Lock).waiterCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // DescribeSessionClaims adds to info one page of the locks that s holds, and one of those that it awaits.
 func (t *Table) DescribeSessionClaims(s *sessions.Session, info *wire.SessionInfo) {
 	info.AwaitedLockCount = s.ClaimCount - s.HeldCount

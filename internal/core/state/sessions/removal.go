@@ -57,7 +57,7 @@ func (t *Table) DeferRemoval(r slab.Reference) {
 	t.writeSessionLease(s)
 	t.key = codec.BuildNumberKey(t.key, codec.KindEndedSession, s.ID)
 	t.value = codec.AppendNumbers(t.value[:0], uint64(s.endCause), uint64(s.CountRecords()))
-	t.tx.Writes.Set(t.key, t.value)
+	t.tx.Writes.Replace(t.key, t.value, codec.AbsentRecord)
 	t.removalOrder.Add(slab.Timer{Deadline: time.Duration(s.CountRecords()), ID: s.ID, Target: r})
 }
 
