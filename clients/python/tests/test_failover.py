@@ -131,7 +131,6 @@ def test_errors_say_whether_a_write_may_have_taken_effect(cell: LocalCell, clien
         cell.create_client(timeout=0.5).put("/a", "never")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ledger-1")
 def test_session_needs_no_new_connection_after_a_pause_of_the_cell(cell: LocalCell) -> None:
     """A process that has enough CPU for its renewals can have too little for a TLS handshake with each."""
     client = cell.create_client(address=cell.http_addresses[0])
@@ -143,3 +142,6 @@ def test_session_needs_no_new_connection_after_a_pause_of_the_cell(cell: LocalCe
     with cell.pause_all():
         session._lease._send_renewal()
     assert connection.sock is not None
+    wait_until(endpoint.recover_connections)
+    with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0) as reused:
+        assert reused is connection

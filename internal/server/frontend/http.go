@@ -19,7 +19,9 @@ type httpConnection struct {
 	ctx context.Context
 	// lacksCertificate makes c end after its first requests, or after transport.SetupTimeout.
 	lacksCertificate bool
-	isHTTP1Active    atomic.Bool
+	// isSurplus is set for the client of a voter that was full at the handshake.
+	isSurplus     bool
+	isHTTP1Active atomic.Bool
 	// shedThreshold is the fraction of shed clients above which c is one of them.
 	shedThreshold float64
 	// replaceableAt is set only in the connectionReserve.
@@ -79,12 +81,19 @@ func (o *httpOrigin) serveRequest(writer http.ResponseWriter, request *http.Requ
 	if c.shedThreshold < state.ShedFraction {
 		writer.Header().Set(apijson.HeaderShedding, "true")
 	}
-	if request.ProtoMajor == 1 && (c.servesOneRequest() || c.loop.service.IsDrainingHTTP()) {
+	// A refused client can still discover the gateway-only members.
+	isReferred := c.isSurplus && !o.isHealthCheck && request.URL.Path != "/v1/discovery" &&
+		c.loop.service.isVoterFull(state.hello)
+	if request.ProtoMajor == 1 && (isReferred || c.servesOneRequest() || c.loop.service.IsDrainingHTTP()) {
 		writer.Header().Set("Connection", "close")
 	}
-	if c.accepted.isOverLimit {
+	switch {
+	case c.accepted.isOverLimit:
 		c.serveExcessRequest(writer, request)
-	} else {
+	case isReferred:
+		c.loop.service.refusedConnectionCount.Add(1)
+		writeOverloadError(writer, c.loop.service.newVoterLimitError())
+	default:
 		c.handler.ServeHTTP(writer, request)
 	}
 }

@@ -117,9 +117,13 @@ func (c *httpConnection) serveExcessRequest(writer http.ResponseWriter, request 
 		return
 	}
 	c.loop.service.recordRefusal()
+	writeOverloadError(writer, c.loop.service.newConnectionLimitError())
+}
+
+func writeOverloadError(writer http.ResponseWriter, reason *wire.Error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Retry-After", "1")
 	writer.WriteHeader(http.StatusTooManyRequests)
-	failure := apijson.NewError(c.loop.service.newConnectionLimitError(), false)
+	failure := apijson.NewError(reason, false)
 	_ = json.NewEncoder(writer).Encode(failure) // The client may have disconnected.
 }

@@ -99,6 +99,8 @@ func (l *httpListener) setUpTLSConnection(c *httpConnection) {
 	if c.lacksCertificate = err == nil && len(state.VerifiedChains) == 0; c.lacksCertificate {
 		time.AfterFunc(transport.SetupTimeout, c.abort)
 	}
+	principal, isOperator := pki.IdentifyClient(state)
+	c.isSurplus = principal != "" && !isOperator && l.service.isVoterFull(l.service.GetHello())
 	// After a failed handshake, net/http logs the error and answers a client that did not use TLS.
 	if err != nil || state.NegotiatedProtocol != "h2" {
 		l.http1.addConnection(c, secured)

@@ -69,6 +69,11 @@ func (s *Service) newConnectionLimitError() *wire.Error {
 	return wire.NewError(wire.Code_OVERLOADED, "%s %d connections", wire.ConnectionLimitText, s.config.MaxConnections)
 }
 
+func (s *Service) newVoterLimitError() *wire.Error {
+	return wire.NewError(wire.Code_OVERLOADED,
+		"a voter admits %d connections while the cell has gateway-only members", s.config.MaxVoterConnections)
+}
+
 // countedSocket is included in count until it is closed.
 type countedSocket struct {
 	net.Conn

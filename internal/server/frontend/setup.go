@@ -104,10 +104,9 @@ func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 func (s *Service) referClient(socket net.Conn) {
 	s.refusedConnectionCount.Add(1)
 	hello := s.GetHello()
-	reason := wire.NewError(wire.Code_OVERLOADED,
-		"a voter admits %d connections while the cell has gateway-only members", s.config.MaxVoterConnections)
 	_ = framing.Write(socket, &wire.ServerHello{ // The client may have disconnected.
-		ProtocolVersion: wire.ProtocolVersion, Error: reason, Status: hello.Status, MemberDirectory: hello.MemberDirectory,
+		ProtocolVersion: wire.ProtocolVersion, Error: s.newVoterLimitError(),
+		Status: hello.Status, MemberDirectory: hello.MemberDirectory,
 	})
 }
 

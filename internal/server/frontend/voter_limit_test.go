@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +42,28 @@ func TestFullVoterRefersClientsToTheGatewaysAndAdmitsOperators(t *testing.T) {
 
 	g.setMembers(&wire.MemberAddresses{Name: "r1", GatewayOnly: true}, gatewayOnly)
 	connect(t, g.address, worker) // The limit is only for voters.
+}
+
+func TestFullVoterAnswersOnlyTheDiscoveryOfAnHTTPClient(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	credentials, worker := authority.Load("r1", pki.RoleReplica), authority.Load("worker", pki.RoleClient)
+	g := startGateway(t, Config{MaxVoterConnections: 1}, credentials)
+	g.setStatus(&wire.GatewayStatus{Name: "r1", Serving: true})
+	g.setMembers(&wire.MemberAddresses{Name: "r1"}, &wire.MemberAddresses{Name: "g1", GatewayOnly: true})
+	connect(t, g.address, worker)
+	address := g.serveHTTP(func(http.ResponseWriter, *http.Request) {}, credentials)
+	getStatusCode := func(caller *pki.Credentials, path string) int {
+		transport := &http.Transport{TLSClientConfig: caller.ClientConfig(), DisableKeepAlives: true}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+address+path, nil)
+		require.NoError(t, err)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusTooManyRequests, getStatusCode(worker, "/v1/files/a"))
+	require.Equal(t, http.StatusOK, getStatusCode(worker, "/v1/discovery"))
+	require.Equal(t, http.StatusOK, getStatusCode(authority.Load("root", pki.RoleOperator), "/v1/files/a"))
 }
 
 func TestMemberWithoutAPrimaryRefusesOnlyOptionalConnections(t *testing.T) {

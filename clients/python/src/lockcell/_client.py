@@ -43,6 +43,8 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
     call tries one replica after another, each for `attempt_timeout` seconds, until `timeout` seconds
     have passed. All copies of a mutation have one request ID, so it takes effect at most once.
 
+    The client prefers the members of `zone`, whose default is the environment variable LOCKCELL_ZONE.
+
     As a context manager it closes itself.
     """
 
@@ -56,6 +58,7 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         attempt_timeout: float = 2.0,
         discovery: bool = True,
         insecure: bool = False,
+        zone: str | None = None,
     ) -> None:
         if credentials and ssl_context:
             raise ValueError("credentials and ssl_context are both set, expected at most one")
@@ -66,7 +69,8 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         if endpoints is None:
             endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._transport = Transport(addresses, options, timeout, attempt_timeout, discovery)
+        zone = os.environ.get("LOCKCELL_ZONE", "").strip() if zone is None else zone
+        self._transport = Transport(addresses, options, timeout, attempt_timeout, discovery, zone)
         self._writer = Writer(self._transport)
         weakref.finalize(self, self._writer.stop_renewals)
         self._sessions: set[Session] = set()

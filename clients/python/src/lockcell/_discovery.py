@@ -8,6 +8,7 @@ from http.client import HTTPException
 from ipaddress import ip_address
 from urllib.parse import urlsplit
 
+from ._distance import NEAR, estimate_distance
 from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import FailedPreconditionError, LockcellError
 from ._lineage import Lineage
@@ -18,15 +19,18 @@ from ._mutexes import create_mutex
 _SURVEY_TIMEOUT_SECONDS = 0.7
 # One member takes the requests, and the other takes over if that fails.
 _MEMBER_COUNT = 2
+# A client that is far from all members measures at most this many zones or members.
+_MAX_EXPLORED_LOCATION_COUNT = 8
 _PROBE_ERRORS = (OSError, HTTPException, LockcellError)
 
 
 class Discovery:
     """Verifies the cell of each new connection, and finds further endpoints. Safe for concurrent use."""
 
-    def __init__(self, addresses: Sequence[str], options: ConnectionOptions) -> None:
+    def __init__(self, addresses: Sequence[str], options: ConnectionOptions, zone: str = "") -> None:
         self.configured = [Endpoint(address.strip(), options, self._check_cell) for address in addresses]
         self._options = options
+        self._zone = zone
         self._mutex = create_mutex()
         self._lineage = Lineage()
         self._learned_by_name: dict[str, Endpoint] = {}
@@ -96,28 +100,77 @@ class Discovery:
         return [*self.configured, *self._learned_by_name.copy().values()]
 
     def select_members(self, known: list[Endpoint], timeout: float) -> tuple[list[Endpoint], list[Endpoint]]:
-        """Ask known[0] for the members. Return the gateway-only members to prefer, and the other endpoints.
+        """Ask known[0] for the members. Return the endpoints to prefer in order, and the other endpoints.
 
-        The order follows from a hash of the seed and each name, which spreads a fleet evenly, and moves only
-        one member's share when that member comes or goes.
+        Those are two gateway-only members, or else a voter that is nearer than known[0].
         """
         members = _fetch_ready_identity(known[0], timeout).get("members")
         if not members:
             return [], known
         for removed_name in set(self._learned_by_name) - {member["name"] for member in members}:
             self._learned_by_name.pop(removed_name, None)
+        # The hash spreads a fleet evenly, and moves only one member's share when that member comes or goes.
         members.sort(key=lambda member: random.Random(f"{self._seed}/{member['name']}").random())
         gateways: list[Endpoint] = []
         voters: list[Endpoint] = []
         for member in members:
-            endpoint = self._find_endpoint(member)
-            selected = gateways if member["gateway_only"] else voters
-            if endpoint is None or len(selected) == _MEMBER_COUNT:
-                continue
-            needs_check = endpoint not in known or (member["gateway_only"] and not gateways)
-            if not needs_check or endpoint is known[0] or _fetch_ready_identity(endpoint, timeout):
-                selected.append(endpoint)
-        return gateways, [other for other in dict.fromkeys(self.configured + voters) if other not in gateways]
+            if endpoint := self._find_endpoint(member):
+                endpoint.zone = member.get("zone", "")
+                (gateways if member["gateway_only"] else voters).append(endpoint)
+        preferred = self._select_pair(gateways, known, timeout, is_first_checked=True)
+        voter_pair = self._select_pair(voters, known, timeout, is_first_checked=False)
+        if len(preferred) == _MEMBER_COUNT and self.may_relieve(*preferred):
+            preferred.reverse()
+        if not preferred and voter_pair and known[0] in voters and not voter_pair[0].is_shedding:
+            distances = self._estimate_distances(voters)
+            preferred = voter_pair[:1] if distances[voter_pair[0]] < distances[known[0]] else []
+        return preferred, [
+            other for other in dict.fromkeys(self.configured + voter_pair) if other not in preferred
+        ]
+
+    def _select_pair(
+        self, candidates: list[Endpoint], known: list[Endpoint], timeout: float, is_first_checked: bool
+    ) -> list[Endpoint]:
+        """Return the nearest working candidate, and a near one in another zone if possible."""
+        pair: list[Endpoint] = []
+        remaining, checked = list(candidates), {known[0]}
+
+        def get_rank(candidate: Endpoint) -> tuple[int, bool]:
+            if not pair:
+                return distances[candidate], False
+            return max(distances[candidate], NEAR), bool(candidate.zone) and candidate.zone == pair[0].zone
+
+        while remaining and len(pair) < _MEMBER_COUNT:
+            distances = self._estimate_distances(candidates)
+            best = min(remaining, key=get_rank)
+            may_become_current = is_first_checked or distances[best] < distances.get(known[0], 0)
+            if best in checked or (best in known and (pair or not may_become_current)):
+                pair.append(best)
+                remaining.remove(best)
+            elif _fetch_ready_identity(best, timeout):
+                checked.add(best)  # Its round trip is now known, and can change the order.
+            else:
+                remaining.remove(best)
+        return pair
+
+    def _estimate_distances(self, endpoints: list[Endpoint]) -> dict[Endpoint, int]:
+        """One member stands for its zone. While some are not measured, they count as having no delay."""
+        round_trips: dict[str, float] = {}
+        for endpoint in endpoints:
+            if measured := endpoint.round_trip_seconds:
+                location = endpoint.zone or endpoint.address
+                round_trips[location] = min(round_trips.get(location, measured), measured)
+        by_endpoint = {other: round_trips.get(other.zone or other.address, 0.0) for other in endpoints}
+        may_explore = len(round_trips) < _MAX_EXPLORED_LOCATION_COUNT and self._zone not in round_trips
+        least = min(by_endpoint.values() if may_explore else round_trips.values(), default=0.0)
+        return {
+            other: estimate_distance(self._zone, other.zone, by_endpoint[other], least) for other in endpoints
+        }
+
+    def may_relieve(self, current: Endpoint, other: Endpoint) -> bool:
+        """Return whether `current` sheds this client, and `other` is neither slow nor much farther away."""
+        distance = estimate_distance("", "", other.round_trip_seconds, current.round_trip_seconds)
+        return current.is_shedding and not other.is_shedding and distance == NEAR
 
     def _find_endpoint(self, member: Json) -> Endpoint | None:
         """Return the endpoint of `member`. A configured one takes precedence over the advertised address."""

@@ -170,7 +170,9 @@ class Lease:
                 self._transport.demote_endpoint(endpoint)
 
     def _send_renewal(self) -> None:
-        renewal = Request("POST", f"/v1/sessions/{self.session_id}/renew", headers=self._headers)
+        renewal = Request(
+            "POST", f"/v1/sessions/{self.session_id}/renew", headers=self._headers, is_renewal=True
+        )
         try:
             self._extend(self.send(renewal, self._renewal_timeout))
         except LockcellError as error:

@@ -2,8 +2,12 @@
 
 import contextlib
 import socket
+import struct
+import sys
 import threading
 import time
+from collections import deque
+from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPSConnection
 from ipaddress import ip_address
 
@@ -14,6 +18,39 @@ from ._waiting import Event, SlicedResponse
 _PROMPT_LOOKUP_SECONDS = 0.1
 # Without it, Linux retransmits to a vanished machine for 15 minutes. The replicas use the same value.
 _USER_TIMEOUT_MS = 60_000
+# The fields tcpi_retransmits, tcpi_probes and tcpi_rtt of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("2xBB64xI")
+_KEEPALIVE_INTERVAL_SECONDS = 1
+_ROUND_TRIP_SAMPLE_COUNT = 8
+
+
+@dataclass(frozen=True)
+class TcpState:
+    """What the kernel knows about a connection. Unlike a latency, no busy process affects it."""
+
+    # No packet's acknowledgement has timed out.
+    is_acknowledged: bool = False
+    # 0 if it is unknown.
+    round_trip_seconds: float = 0.0
+
+
+def read_tcp_state(connected: socket.socket) -> TcpState:
+    """Return the default state on other systems than Linux."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            info = connected.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            retransmit_count, probe_count, round_trip_us = _TCP_INFO.unpack(info)
+            return TcpState(retransmit_count == 0 and probe_count <= 1, round_trip_us / 1e6)
+    return TcpState()
+
+
+def set_keepalive(connected: socket.socket, is_enabled: bool) -> None:
+    """A paused process pays nothing for keepalives, and a restarted machine answers them with a reset."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # The next read reports a connection that has ended.
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                connected.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_INTERVAL_SECONDS)
+            connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_enabled)
 
 
 class _Lookup:
@@ -35,6 +72,9 @@ class Dialer:
         is_name = _is_host_name(host)
         self._addresses = [] if is_name else [host]
         self._connected_address: str | None = None
+        # The least round trip of the latest connections, or 0.
+        self.round_trip_seconds = 0.0
+        self._round_trips: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
         self._lookup = self._start_lookup() if is_name else None
 
     def _start_lookup(self) -> _Lookup:
@@ -83,6 +123,8 @@ class Dialer:
     def _connect_to(self, address: str, timeout: float) -> socket.socket:
         connected = socket.create_connection((address, self._port), timeout)
         self._connected_address = address
+        self._round_trips.append(read_tcp_state(connected).round_trip_seconds)
+        self.round_trip_seconds = min(self._round_trips.copy())
         with contextlib.suppress(OSError):  # The first request reports a connection that has ended.
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if hasattr(socket, "TCP_USER_TIMEOUT"):

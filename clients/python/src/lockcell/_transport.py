@@ -6,7 +6,6 @@ code while it waits for workers.
 """
 
 import contextlib
-import functools
 import json
 import os
 import random
@@ -76,6 +75,7 @@ class Request:
     # The only cell that may execute the request. Without it, a request with an ID is bound to the cell of its
     # first copy, and any other follows the client to a restored cell.
     cell_id: str | None = None
+    is_renewal: bool = False
 
 
 @dataclass(frozen=True)
@@ -139,14 +139,17 @@ class Transport:
         timeout: float,
         attempt_timeout: float,
         uses_discovery: bool = False,
+        zone: str = "",
     ) -> None:
         if not addresses:
             raise ValueError("endpoints is empty")
         if timeout <= 0 or attempt_timeout <= 0:
             raise ValueError(f"timeout ({timeout}) and attempt_timeout ({attempt_timeout}) must be positive")
+        if not zone.isprintable():
+            raise ValueError(f"zone {zone!r} contains a character that is not printable")
         self.timeout = timeout
         self.attempt_timeout = attempt_timeout
-        self._discovery = Discovery(addresses, options)
+        self._discovery = Discovery(addresses, options, zone)
         self.uses_tls = options.get_ssl_context is not None
         self._get_last_reload_error = options.get_last_reload_error
         self._uses_discovery = uses_discovery
@@ -191,8 +194,14 @@ class Transport:
         deadline = max(read_clock(), request.wait_deadline or 0) + (
             self.timeout if timeout is None else timeout
         )
+
+        def send_copy(endpoint: Endpoint, attempt_timeout: float) -> Response:
+            if request.is_renewal and endpoint.holds_renewal():
+                raise UnavailableError("the replica has not answered an earlier renewal")
+            return _send_copy(self._discovery, request, copies, endpoint, attempt_timeout)
+
         try:
-            return self.retry(functools.partial(_send_copy, self._discovery, request, copies), deadline)
+            return self.retry(send_copy, deadline)
         except SINGLE_COPY_ERRORS as error:
             if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
@@ -243,8 +252,10 @@ class Transport:
                 else:
                     self._shared_backoff.reset()
                     self._maybe_start_discovery()
+                    self._maybe_leave_slow_endpoint(endpoint)
                     return result
             _check_for_rejection(errors, description, reload_problem)
+            self._maybe_start_discovery()  # Voters without room still list the gateway-only members.
             wait_in_slices(time.sleep, min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
 
@@ -275,24 +286,42 @@ class Transport:
                 return
 
     def _update_endpoints(self) -> None:
-        gateways, others = self._discovery.select_members(self._endpoints, self.attempt_timeout)
+        preferred, others = self._discovery.select_members(self._endpoints, self.attempt_timeout)
         with self._mutex:
             previous = self._endpoints
-            self._endpoints = gateways + [
+            self._endpoints = preferred + [
                 other for other in dict.fromkeys(previous + others) if other in others
             ]
             current = self._endpoints
-            if gateways:
+            if preferred:
                 self._pending_return = None
         for endpoint in {*previous, *current} - {current[0]}:
-            if gateways or endpoint not in current:
+            if preferred or endpoint not in current:
                 endpoint.disconnect()
             else:
                 endpoint.close_idle_connections()
         if self.is_closed:
             self.close()
 
+    def _maybe_leave_slow_endpoint(self, slow: Endpoint) -> None:
+        """Make `slow` the second choice for a while if it sheds this client, and that choice is better."""
+        if not slow.is_shedding:
+            return
+        with self._mutex:
+            first, *others = self._endpoints
+            if first is slow and others and self._discovery.may_relieve(slow, others[0]):
+                self._endpoints = [others[0], slow, *others[1:]]
+                self._pending_return = (
+                    slow,
+                    read_clock() + _DISCOVERY_INTERVAL_SECONDS * random.uniform(0.5, 1.5),
+                )
+
     def get_current_endpoint(self) -> Endpoint:
+        if not self._endpoints[0].has_idle_connection():
+            # After an outage, a member that has answered on an open connection needs no handshake.
+            recovered = next((other for other in self._endpoints if other.recover_connections()), None)
+            with self._mutex:
+                self._endpoints = sorted(self._endpoints, key=lambda other: other is not recovered)
         with self._mutex:
             if pending_return := self._pending_return:
                 endpoint, return_at = pending_return
@@ -328,11 +357,13 @@ def _send_copy(
         target += f"&wait_ms={wait_ms}"
     headers, body = _encode_request(request)
     try:
-        with endpoint.borrow_connection(timeout, wait_ms / 1000 + request.response_delay) as connection:
+        wait = wait_ms / 1000 + request.response_delay
+        with endpoint.borrow_connection(timeout, wait, request.is_renewal) as connection:
             cell_id = _bind_to_cell(request, copies, discovery.cell_id)
             copies.is_in_doubt = True
             connection.request(request.method, target, body, {**headers, **encode_cell_id(cell_id)})
             with connection.getresponse() as response:
+                endpoint.record_response(response)
                 result = Response(response.headers, response.read(), sent_at, cell_id)
             if result.headers.get(_CELL_ID_HEADER, cell_id) != cell_id:
                 connection.close()  # It leads to a proxy. The next connection checks the replica's cell.

@@ -96,6 +96,10 @@ class _SlicedReader(io.RawIOBase):
         super().close()
 
 
+class NoResponseError(TimeoutError):
+    """No byte of the response has arrived, so getresponse() can be called again."""
+
+
 class SlicedResponse(HTTPResponse):
     """A response that waits for its data in slices."""
 
@@ -104,3 +108,10 @@ class SlicedResponse(HTTPResponse):
         if hasattr(select, "poll"):  # Windows lacks it.
             self.fp.close()
             self.fp = io.BufferedReader(_SlicedReader(source))
+
+    def begin(self) -> None:
+        try:
+            self.fp.peek(1)
+        except TimeoutError:
+            raise NoResponseError("timed out") from None
+        super().begin()
