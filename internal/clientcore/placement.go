@@ -112,21 +112,27 @@ func (p *Pool) sortConnections(now time.Duration) {
 	slices.SortStableFunc(p.connections, func(a, b *connection) int {
 		return cmp.Or(
 			cmp.Compare(a.getRank(now), b.getRank(now)),
+			compareLoad(a, b, now),
 			cmp.Compare(a.stalledUntil, b.stalledUntil),
-			p.compareShedding(a, b),
 			p.comparePreference(a.endpoint, b.endpoint, nil),
 			compareBool(a != p.active, b != p.active),
 		)
 	})
 }
 
-// compareShedding prefers the connection that its gateway has not asked to leave, unless that one is much farther away.
-// Even the primary is thus better than a slow gateway, whose connection remains the standby.
-func (p *Pool) compareShedding(a, b *connection) int {
-	if max(a.endpoint.distance, distance.Near) != max(b.endpoint.distance, distance.Near) {
+// compareLoad is negative if the gateway of a should get the calls instead of that of b, which has the same rank.
+//
+// A gateway that has asked the client to leave remains the standby, unless the other is much farther away. Next, the
+// primary's link is spared even if an equally near backup has stalled recently.
+func compareLoad(a, b *connection, now time.Duration) int {
+	x, y := a.endpoint, b.endpoint
+	if a.getRank(now) != rankPreferred || max(x.distance, distance.Near) != max(y.distance, distance.Near) {
 		return 0
 	}
-	return compareBool(a.status.GetShedding(), b.status.GetShedding())
+	if order := compareBool(a.status.GetShedding(), b.status.GetShedding()); order != 0 || x.distance != y.distance {
+		return order
+	}
+	return compareBool(x.isPrimary(), y.isPrimary())
 }
 
 // selectActive activates the best connection.
