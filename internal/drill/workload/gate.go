@@ -6,6 +6,8 @@ import (
 	"io"
 	"maps"
 	"net"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,20 +37,31 @@ func newNetworkGate(lifetime context.Context) *networkGate {
 	return &networkGate{lifetime: lifetime, connections: make(map[*gatedConnection]struct{})}
 }
 
-// useWholePortRange makes Linux 6.8 and later select any free ephemeral port. By default it tries all even ports first,
-// which takes 2 ms for each dial once a machine has 14,000 connections to one member.
-func useWholePortRange(_, _ string, socket syscall.RawConn) error {
+// configurePortSelection makes Linux 6.8 and later select any free ephemeral port. By default it tries all even ports
+// first, which takes 2 ms for each dial once a machine has 14,000 connections to one member.
+func configurePortSelection(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		// The kernel intersects this range, from port 1 without an upper bound, with ip_local_port_range.
 		const portRange = 1
-		// A kernel without the option only dials more slowly.
+		// A kernel without the options only dials more slowly.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, portRange)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})
+}
+
+// selectSourceAddress gives each worker process its own loopback address, as separate machines have, and returns nil for
+// any other destination. One address has 28,000 ports for each member, and near that limit the search takes all cores.
+func selectSourceAddress(destination string) net.Addr {
+	if !strings.HasPrefix(destination, "127.") {
+		return nil
+	}
+	processID := os.Getpid()
+	return &net.TCPAddr{IP: net.IPv4(127, 1, byte(processID>>8), byte(processID))}
 }
 
 func (g *networkGate) dial(ctx context.Context, address string) (net.Conn, error) {
 	g.waitUntilResumed()
-	dialer := net.Dialer{Control: useWholePortRange}
+	dialer := net.Dialer{Control: configurePortSelection, LocalAddr: selectSourceAddress(address)}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
