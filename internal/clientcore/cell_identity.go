@@ -160,8 +160,9 @@ func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Dur
 		return Never
 	}
 	var unasked []*endpoint
-	for _, index := range p.config.Random.Perm(len(p.slots)) {
-		switch e := p.slots[index]; {
+	shuffled := p.shuffleEndpoints(p.slots) // The sockets that remain become the connections.
+	for _, e := range shuffled {
+		switch {
 		case p.getSurveyTimeout(e, hello) == 0 || slices.Contains(p.survey.asked, e):
 		case !e.isIdle() || (p.cellID == 0 && e.wasAbandoned && now < e.dialedAt+minSilenceTimeout):
 			p.survey.asked = append(p.survey.asked, e)
@@ -171,16 +172,16 @@ func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Dur
 	}
 	for _, target := range unasked {
 		if p.countSockets() == maxSocketCount {
-			index := slices.IndexFunc(p.slots, func(e *endpoint) bool {
+			index := slices.IndexFunc(shuffled, func(e *endpoint) bool {
 				return e.hasSocket() && e != p.survey.candidates[0] && getDeadline(e) == Never
 			})
 			switch {
 			case index < 0:
 				continue
-			case p.slots[index].heldHello != nil:
-				p.closeHeldSocket(p.slots[index])
+			case shuffled[index].heldHello != nil:
+				p.closeHeldSocket(shuffled[index])
 			default:
-				p.abandonSocket(p.slots[index], now)
+				p.abandonSocket(shuffled[index], now)
 			}
 		}
 		p.survey.asked = append(p.survey.asked, target)

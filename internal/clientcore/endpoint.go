@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/topology/distance"
@@ -45,6 +46,13 @@ type endpoint struct {
 func (p *Pool) newEndpoint(index int, address string, info memberInfo) *endpoint {
 	score := p.config.Random.Uint64()
 	return &endpoint{index: index, address: address, score: score, distance: distance.Near, memberInfo: info}
+}
+
+// shuffleEndpoints returns a copy of endpoints in a random order.
+func (p *Pool) shuffleEndpoints(endpoints []*endpoint) []*endpoint {
+	shuffled := slices.Clone(endpoints)
+	p.config.Random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled
 }
 
 func (e *endpoint) isIdle() bool { return e.connection == nil && !e.isDialing }

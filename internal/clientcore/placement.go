@@ -174,8 +174,7 @@ func (p *Pool) findIdleVoter(primary *connection) *endpoint {
 // maybeRebalance moves home to a random one of the nearest voters when that is due, and returns the next time.
 func (p *Pool) maybeRebalance(now time.Duration) time.Duration {
 	if now >= p.rebalanceAt {
-		shuffled := slices.Clone(p.endpoints)
-		p.config.Random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+		shuffled := p.shuffleEndpoints(p.endpoints)
 		p.forgetRoundTrip(shuffled[0])
 		p.home = slices.MinFunc(shuffled, func(a, b *endpoint) int { return p.compareLocation(a, b, nil) })
 		p.rebalanceAt = now + p.addJitter(rebalanceInterval)
