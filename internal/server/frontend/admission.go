@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -29,6 +30,10 @@ const (
 	// The reference load has up to 3,000 connections on each voter, which has 4 cores.
 	voterConnectionsPerCore = 1000
 	minVoterCoreCount       = 4
+	// A voter is busy if its requests wait this long for a round, on average over about queueDelayRoundCount rounds.
+	// The messages of consensus share those rounds.
+	busyQueueDelay       = 10 * time.Millisecond
+	queueDelayRoundCount = 16
 )
 
 // handshakeLimiter bounds the share of an unlimited CPU that TLS handshakes take, which keeps the latency of requests low.
@@ -148,8 +153,11 @@ func (l *admittingListener) admitHandshake(isOptional bool) bool {
 }
 
 // isVoterFull reports whether the member that sends hello is a voter that must leave further clients to the
-// gateway-only members. Without any of those, only Config.MaxConnections applies.
+// gateway-only members. A voter with spare CPU and link capacity is never full, because those members may all have failed.
 func (s *Service) isVoterFull(hello *wire.ServerHello) bool {
+	if time.Duration(s.meanQueueDelay.Load()) < busyQueueDelay && hello.GetCredit().GetSendIntervalMs() == 0 {
+		return false
+	}
 	directory := hello.GetMemberDirectory()
 	self := directory.FindMember(hello.GetStatus().GetName())
 	return s.socketCount.Load() > int64(s.config.MaxVoterConnections) && self != nil && !self.GatewayOnly &&

@@ -25,8 +25,8 @@ type Config struct {
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
 	// limit allows, which is also the default.
 	MaxConnections int
-	// MaxVoterConnections limits a voter while the cell has gateway-only members. It does not apply to an operator, and
-	// thus to no client without TLS. The default depends on the number of cores.
+	// MaxVoterConnections limits a busy voter while the cell has gateway-only members. It does not apply to an operator,
+	// and thus to no client without TLS. The default depends on the number of cores.
 	MaxVoterConnections int
 	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration

@@ -71,7 +71,7 @@ func (s *Service) newConnectionLimitError() *wire.Error {
 
 func (s *Service) newVoterLimitError() *wire.Error {
 	return wire.NewError(wire.Code_OVERLOADED,
-		"a voter admits %d connections while the cell has gateway-only members", s.config.MaxVoterConnections)
+		"a busy voter admits %d connections while the cell has gateway-only members", s.config.MaxVoterConnections)
 }
 
 // countedSocket is included in count until it is closed.

@@ -78,7 +78,12 @@ func (s *Service) observeReply(reply gateway.Reply) {
 
 func (s *Service) observeQueueDelay(inputs []input) {
 	index := slices.IndexFunc(inputs, func(next input) bool { return next.request != nil })
-	if index >= 0 && s.config.ObserveQueueDelay != nil {
-		s.config.ObserveQueueDelay(s.readClock() - inputs[index].request.ArrivedAt)
+	if index < 0 {
+		return
+	}
+	delay := s.readClock() - inputs[index].request.ArrivedAt
+	s.meanQueueDelay.Add((int64(delay) - s.meanQueueDelay.Load()) / queueDelayRoundCount)
+	if s.config.ObserveQueueDelay != nil {
+		s.config.ObserveQueueDelay(delay)
 	}
 }

@@ -61,6 +61,9 @@ type Service struct {
 	acceptedCount, refusedConnectionCount, evictedConnectionCount, failedHandshakeCount atomic.Uint64
 	refusals                                                                            refusalTimes
 
+	// meanQueueDelay is the smoothed time.Duration for which the first request of a round has waited.
+	meanQueueDelay atomic.Int64
+
 	snapshotMutex sync.Mutex
 	snapshot      snapshot
 	// These belong to the Gateway's loop.

@@ -3,6 +3,7 @@ package frontend
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func (g *testGateway) setMembers(members ...*wire.MemberAddresses) {
@@ -24,9 +26,12 @@ func TestFullVoterRefersClientsToTheGatewaysAndAdmitsOperators(t *testing.T) {
 	g.setStatus(&wire.GatewayStatus{Name: "r1", Serving: true})
 	worker, operator := authority.Load("worker", pki.RoleClient), authority.Load("root", pki.RoleOperator)
 	voter, gatewayOnly := &wire.MemberAddresses{Name: "r1"}, &wire.MemberAddresses{Name: "g1", GatewayOnly: true}
-	g.setMembers(voter)
+	g.setMembers(voter, gatewayOnly)
 	connect(t, g.address, worker)
-	connect(t, g.address, worker) // The cell has no gateway-only member yet.
+	connect(t, g.address, worker) // The voter is idle, and the gateway-only member may have failed.
+	g.service.meanQueueDelay.Store(int64(time.Hour))
+	g.setMembers(voter)
+	connect(t, g.address, worker) // The cell has no gateway-only member.
 
 	g.setMembers(voter, gatewayOnly)
 	_, hello, err := dialGateway(t, g.address, worker.ClientConfig())
@@ -44,6 +49,22 @@ func TestFullVoterRefersClientsToTheGatewaysAndAdmitsOperators(t *testing.T) {
 	connect(t, g.address, worker) // The limit is only for voters.
 }
 
+func TestVoterIsBusyOnlyWhileItsRequestsKeepWaiting(t *testing.T) {
+	s := &Service{}
+	isBusyAfter := func(roundCount int, delay time.Duration) bool {
+		for range roundCount {
+			s.observeQueueDelay([]input{{request: &gateway.Call{Origin: gateway.Origin{ArrivedAt: s.readClock() - delay}}}})
+		}
+		return time.Duration(s.meanQueueDelay.Load()) >= busyQueueDelay
+	}
+	virtualtime.RunTest(t, func(t *testing.T) {
+		s.startedAt = time.Now()
+		require.False(t, isBusyAfter(1, 10*busyQueueDelay))
+		require.True(t, isBusyAfter(queueDelayRoundCount, 2*busyQueueDelay))
+		require.False(t, isBusyAfter(queueDelayRoundCount, 0))
+	})
+}
+
 func TestFullVoterAnswersOnlyTheDiscoveryOfAnHTTPClient(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	credentials, worker := authority.Load("r1", pki.RoleReplica), authority.Load("worker", pki.RoleClient)
@@ -51,6 +72,7 @@ func TestFullVoterAnswersOnlyTheDiscoveryOfAnHTTPClient(t *testing.T) {
 	g.setStatus(&wire.GatewayStatus{Name: "r1", Serving: true})
 	g.setMembers(&wire.MemberAddresses{Name: "r1"}, &wire.MemberAddresses{Name: "g1", GatewayOnly: true})
 	connect(t, g.address, worker)
+	g.service.meanQueueDelay.Store(int64(time.Hour))
 	address := g.serveHTTP(func(http.ResponseWriter, *http.Request) {}, credentials)
 	getStatusCode := func(caller *pki.Credentials, path string) int {
 		transport := &http.Transport{TLSClientConfig: caller.ClientConfig(), DisableKeepAlives: true}
