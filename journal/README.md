@@ -71,6 +71,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [gateways-or-direct](gateways-or-direct.md): Five trade-offs, with both sides built and measured.
 - [connections](connections.md): The first design of client and peer connections. **Partly superseded** by [socket-poller](socket-poller.md).
 - [socket-poller](socket-poller.md): One goroutine serves many sockets.
+- [peer-packet-loss](peer-packet-loss.md): Lost packets need no second connection, and a path that drops large packets gets small ones.
 - [peer-connections](peer-connections.md): Each pair of replicas has one connection. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
 - [mechanism-ablation](mechanism-ablation.md): Which mechanisms of the request path are needed.
 - [socket-mechanisms](socket-mechanisms.md): Which mechanisms of the sockets were removed.

@@ -12,6 +12,7 @@ func (o Options) setOnDescriptor(descriptor uintptr) {
 		value int64
 	}{
 		{unix.TCP_USER_TIMEOUT, o.UserTimeout.Milliseconds()},
+		{unix.TCP_MAXSEG, int64(o.maxSegmentBytes)},
 		{unix.TCP_RTO_MIN_US, o.MinRetransmissionTimeout.Microseconds()},
 		{unix.TCP_RTO_MAX_MS, o.MaxRetransmissionTimeout.Milliseconds()},
 	} {

@@ -74,3 +74,22 @@ func TestFirstRetransmissionTimeoutOfAPeerConnectionIsShort(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallSegmentsApplyToBothDirections(t *testing.T) {
+	listener, err := PeerOptions.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := PeerOptions.Dial(WithSmallSegments(t.Context(), true), listener.Addr().String(), time.Minute)
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	for _, conn := range []net.Conn{dialed, accepted} {
+		useDescriptor(t, conn, func(descriptor int) {
+			segmentBytes, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+			require.NoError(t, err)
+			require.LessOrEqual(t, segmentBytes, smallSegmentBytes)
+		})
+	}
+}

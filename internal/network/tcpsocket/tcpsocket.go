@@ -22,7 +22,23 @@ type Options struct {
 	// HasLinearTimeouts keeps the first seven of them from doubling, but only with fewer than four packets in flight,
 	// and not under BBR. Heartbeats qualify, because Linux merges small packets when it retransmits them.
 	HasLinearTimeouts bool
+
+	// maxSegmentBytes, if set before the handshake, limits the segments of both directions.
+	maxSegmentBytes int
 }
+
+// smallSegmentBytes is the size to which Linux falls back under net.ipv4.tcp_mtu_probing, which is off by default.
+const smallSegmentBytes = 1024
+
+type smallSegmentsKey struct{}
+
+// WithSmallSegments returns the context of a Dial whose connection, if isEnabled, passes any path's MTU.
+func WithSmallSegments(ctx context.Context, isEnabled bool) context.Context {
+	return context.WithValue(ctx, smallSegmentsKey{}, isEnabled)
+}
+
+// HasSmallSegments returns the argument of WithSmallSegments, or false.
+func HasSmallSegments(ctx context.Context) bool { return ctx.Value(smallSegmentsKey{}) == true }
 
 // ClientOptions are for both ends of a client's connection. The timeout equals the one after which a gateway closes an
 // idle connection, and exceeds the outage that a default session survives.
@@ -67,6 +83,9 @@ func (o Options) Dial(ctx context.Context, address string, connectTimeout time.D
 }
 
 func (o Options) dial(ctx context.Context, address string, timeout time.Duration, names *nameCache) (net.Conn, error) {
+	if HasSmallSegments(ctx) {
+		o.maxSegmentBytes = smallSegmentBytes
+	}
 	dialer := net.Dialer{Control: o.control, Timeout: timeout}
 	host, port, isName := splitHostName(address)
 	if !isName {

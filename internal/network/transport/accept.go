@@ -96,7 +96,7 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 		return raw.Close()
 	}
 	if preamble.Channel == ChannelIdentification {
-		err = framing.Write(socket.Conn(), m.hello)
+		err = framing.Write(socket.Conn(), m.newHello(false))
 		_, _ = socket.Conn().Read(make([]byte, 1)) // The dialer closes first, because its CheckSocket needs this end open.
 		return errors.Join(err, raw.Close())
 	}
@@ -110,7 +110,9 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	}
 	peer := endpoint{preamble.From, dialer.PeerAddress, isRestricted}
 	if err = m.checkDialer(peer, dialer.ProcessId); err == nil {
-		m.addSocket(raw, socket, peer, dialer.ProcessId)
+		m.addSocket(raw, &connection{
+			socket: socket, peer: peer, dialerID: dialer.ProcessId, hasSmallSegments: dialer.HasSmallSegments,
+		})
 	}
 	return err
 }
@@ -146,11 +148,11 @@ func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, erro
 }
 
 // addSocket passes a dialed or accepted connection to the loop.
-func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint, dialerID uint64) {
-	c := &connection{socket: socket, peer: peer, dialerID: dialerID, shutDown: func() {}}
+func (m *Mesh) addSocket(raw net.Conn, c *connection) {
+	c.shutDown = func() {}
 	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP && m.config.CrashNotifier != nil {
 		c.shutDown = sync.OnceFunc(m.config.CrashNotifier.Register(tcpConn))
 	}
-	socket.Owner, socket.BudgetBytes = c, maxWindowBytes
-	m.poller.Add(socket)
+	c.socket.Owner, c.socket.BudgetBytes = c, maxWindowBytes
+	m.poller.Add(c.socket)
 }

@@ -45,6 +45,9 @@ type connection struct {
 	// silentTickCount counts the ticks since the latest input at which an acknowledgement was outstanding or
 	// the connection was not current.
 	silentTickCount int
+	// ageTickCount counts all ticks. replacesSilent says that the link's previous connection was silent.
+	ageTickCount                     int
+	replacesSilent, hasSmallSegments bool
 	// A retired connection sends nothing more. A rejected one also ignores its input.
 	isRetired, isRejected bool
 }
@@ -133,12 +136,15 @@ func (c *connection) handleMessage(message []byte) error {
 
 func (c *connection) runTick() {
 	c.isAcknowledgementDue = c.receivedCount > 0
+	c.ageTickCount++
 	if c != c.link.current || len(c.window.unacknowledged) > 0 {
 		c.silentTickCount++
 	}
 	switch secured, usesTLS := c.socket.Conn().(*tls.Conn); {
 	case usesTLS && !c.isRejected && !c.link.mesh.config.Credentials.IsTrustedReplica(secured.ConnectionState()):
 		c.reject(errors.New("its certificate expired or its CA was removed"))
+	case c.hasSmallSegments && c.dialerID == 0 && c.ageTickCount == smallSegmentTickCount:
+		c.retire()
 	case c == c.link.current || c.silentTickCount < timeoutTickCount:
 	case c.isRetired:
 		c.close()

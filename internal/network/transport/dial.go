@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/network/tcpsocket"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -28,6 +29,8 @@ type dial struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	err    error
+	// hasSmallSegments says that the dial tests for an MTU black hole.
+	hasSmallSegments bool
 }
 
 // startDial adds a dial to those in progress. The oldest gets the full timeout, which a slow network needs. The
@@ -37,7 +40,7 @@ func (l *link) startDial() {
 	if len(l.dials) == maxOverlappingDials {
 		l.dials[1].cancel()
 	}
-	d := &dial{link: l}
+	d := &dial{link: l, hasSmallSegments: len(l.dials) == 0 && l.suspectsBlackHole()}
 	d.ctx, d.cancel = context.WithCancel(l.mesh.ctx)
 	l.dials = append(l.dials, d)
 	l.mesh.tasks.Go(d.run)
@@ -52,11 +55,11 @@ func (l *link) cancelDials() {
 
 func (d *dial) run() {
 	m, peer := d.link.mesh, d.link.endpoint
-	raw, socket, err := m.dialPeer(d.ctx, peer, ChannelMessages)
+	raw, socket, err := m.dialPeer(tcpsocket.WithSmallSegments(d.ctx, d.hasSmallSegments), peer, ChannelMessages)
 	if err == nil {
 		// The peer uses the connection from this write on, so a cancellation no longer closes it.
-		_ = framing.Write(socket.Conn(), m.hello) // The loop's first read reports a failure.
-		m.addSocket(raw, socket, peer, 0)
+		_ = framing.Write(socket.Conn(), m.newHello(d.hasSmallSegments)) // The loop's first read reports a failure.
+		m.addSocket(raw, &connection{socket: socket, peer: peer, hasSmallSegments: d.hasSmallSegments})
 		return
 	}
 	if d.err = err; d.ctx.Err() != nil {
@@ -86,7 +89,8 @@ func (d *dial) handleFailure() {
 // DialStream opens an authenticated connection that the peer passes to HandleStream. ctx limits
 // only the dial. The caller closes the connection.
 func (m *Mesh) DialStream(ctx context.Context, peer, address string) (net.Conn, error) {
-	_, socket, err := m.dialPeer(ctx, endpoint{name: peer, address: address}, ChannelStream)
+	_, hasSmallSegments := m.smallSegmentPeers.Load(peer)
+	_, socket, err := m.dialPeer(tcpsocket.WithSmallSegments(ctx, hasSmallSegments), endpoint{name: peer, address: address}, ChannelStream)
 	if err != nil {
 		return nil, err
 	}

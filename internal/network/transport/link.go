@@ -58,6 +58,7 @@ func (l *link) discardQueues() { l.queues = [laneCount]sendQueue{} }
 
 func (l *link) addConnection(c *connection) {
 	c.link, l.mesh.connections[c] = l, struct{}{}
+	c.replacesSilent = l.current != nil && l.current.silentTickCount >= timeoutTickCount
 	l.usable = append(l.usable, c)
 	l.setCurrent(c)
 	l.cancelDials()
@@ -82,6 +83,7 @@ func (l *link) setCurrent(c *connection) {
 	previous := l.current
 	l.current, l.queueTickCount = c, 0
 	l.publishProcessID()
+	l.publishSegmentSize()
 	if previous != nil {
 		for lane := range l.queues {
 			if l.queues[lane].discardPartialMessage() {

@@ -91,7 +91,8 @@ type Mesh struct {
 	tasks    sync.WaitGroup
 	poller   *poller.Poller
 	warnings rate.Sometimes
-	hello    *peerwire.PeerHello
+	// processID is that of peerwire.PeerHello.
+	processID uint64
 
 	connections map[*connection]struct{}
 	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
@@ -105,6 +106,9 @@ type Mesh struct {
 	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
 	processIDByEndpoint sync.Map
 	latestRefusal       atomic.Pointer[releaseRefusal]
+
+	// smallSegmentPeers has a key for the name of each link whose current connection has small segments.
+	smallSegmentPeers sync.Map
 
 	sentBytes sentByteTable
 
@@ -127,9 +131,7 @@ func NewMesh(config MeshConfig) *Mesh {
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
 		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
 		sendersByName: map[string][]*link{},
-		hello: &peerwire.PeerHello{
-			PeerAddress: config.Address, ProcessId: rand.Uint64() | 1, ExcludesEarlierReleases: true,
-		},
+		processID:     rand.Uint64() | 1,
 	}
 	m.failedDials.Wake = m.Wake
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -138,6 +140,13 @@ func NewMesh(config MeshConfig) *Mesh {
 		m.tasks.Go(m.reloadCredentials)
 	}
 	return m
+}
+
+func (m *Mesh) newHello(hasSmallSegments bool) *peerwire.PeerHello {
+	return &peerwire.PeerHello{
+		PeerAddress: m.config.Address, ProcessId: m.processID, ExcludesEarlierReleases: true,
+		HasSmallSegments: hasSmallSegments,
+	}
 }
 
 func (m *Mesh) reloadCredentials() {

@@ -573,7 +573,7 @@ func TestReleaseBefore65b3af6IsRefusedInBothDirections(t *testing.T) {
 		require.Equal(t, preambleMagic, string(received))
 		require.Contains(t, a.readLog(), "upgrade the cell to 65b3af6 first")
 		require.ErrorContains(t, a.mesh.CheckPeerReleases(), `member "b" runs a release before 65b3af6`)
-		require.Error(t, new(peerwire.Member).UnmarshalVT(wire.AppendMessage(nil, a.mesh.hello)))
+		require.Error(t, new(peerwire.Member).UnmarshalVT(wire.AppendMessage(nil, a.mesh.newHello(false))))
 
 		time.Sleep(refusalLifetime)
 		require.NoError(t, a.mesh.CheckPeerReleases())

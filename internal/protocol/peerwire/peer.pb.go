@@ -3172,9 +3172,11 @@ type PeerHello struct {
 	// Always true. Releases before 65b3af6 expect another wire type in this field, so they close the connection.
 	ExcludesEarlierReleases bool `protobuf:"varint,3,opt,name=excludes_earlier_releases,json=excludesEarlierReleases,proto3" json:"excludes_earlier_releases,omitempty"`
 	// Random for each process. Releases before 65b3af6 send none, and are refused.
-	ProcessId     uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The dialer has limited the segments of both directions, because the path seems to drop large packets.
+	HasSmallSegments bool `protobuf:"varint,7,opt,name=has_small_segments,json=hasSmallSegments,proto3" json:"has_small_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHello) Reset() {
@@ -3226,6 +3228,13 @@ func (x *PeerHello) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *PeerHello) GetHasSmallSegments() bool {
+	if x != nil {
+		return x.HasSmallSegments
+	}
+	return false
 }
 
 type Member struct {
@@ -4069,12 +4078,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x06R\x06raftId\x124\n" +
-	"\bposition\x18\x04 \x01(\v2\x18.lockcell.v1.LogPositionR\bposition\"\x9b\x01\n" +
+	"\bposition\x18\x04 \x01(\v2\x18.lockcell.v1.LogPositionR\bposition\"\xc9\x01\n" +
 	"\tPeerHello\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12:\n" +
 	"\x19excludes_earlier_releases\x18\x03 \x01(\bR\x17excludesEarlierReleases\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc1\x01\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessId\x12,\n" +
+	"\x12has_small_segments\x18\a \x01(\bR\x10hasSmallSegmentsJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc1\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
