@@ -21,11 +21,14 @@ A probe echoes the time of the peer's probe, so it needs no reply. It leaves in 
 between the primary and a backup can share a frame. A voter keeps eight samples of each link. The least is the distance. The second highest is the speed: a voter that runs half of the time
 has a slow sample four times in ten, and one stall gives only one.
 
-The estimate is the slower of the voter's own sync and the quorum's round trip and sync, plus the mean round trip to the voters, weighted by their connections.
+The estimate is the slower of the voter's own sync and the quorum's round trip and sync, plus the mean distance to the voters, weighted by their connections, plus the jitter that most of its links have.
 Each voter computes its own, and counts the voters that are much faster. That count is one number in its status, so all voters derive the same order, and an election needs no further message.
 
-"Twice as fast and 10 ms faster" does not separate two regions that are 20 ms apart: 21 ms and the disk against 40 ms and the disk. The propagation has no noise, so two thirds suffice for it.
+"Twice as fast and 10 ms faster" does not separate two regions that are 20 ms apart: 21 ms and the disk against 40 ms and the disk. The propagation has little noise, so two thirds of it suffice for a transfer.
 Any lower factor would move the primary of three equidistant voters to whichever backup has half of the clients, which then leave it.
+
+That rule first applied to elections too. The two voters beside the clients then took turns as the primary, and each kill cost every client a connection, which it replaces only after seconds.
+The drill `regions` with 600 workers had a p99 of 609 ms under kills, most of it in retries, on a machine that was short of CPU. Elections now need the full factor of two, and the weaker rule waits until a primary has served for 5 s.
 
 ## What went wrong
 
@@ -39,6 +42,10 @@ Any lower factor would move the primary of three equidistant voters to whichever
 - Probes every 100 ms raised an idle backup's CPU by up to 13% in the simulation, so an idle cell probes every 800 ms. Two short stalls then stay in the samples
   for six seconds, and would start a transfer. A primary that finds a better voter therefore ends the idle mode first.
 - A flood of connections made the primary slow. After the transfer, the same flood slowed the lease clock, as it may after any election. A primary with such a backlog now keeps its role.
+- The path to the clients first included each link's own jitter. A backup with half of its CPU and half of the clients then moved the primary in one of 40 seeds, by noise alone.
+- With all links equally lossy, the least of eight samples is noisy too, and moved the primary in one of 40 seeds. The gain must now show in the latency as well.
+- An election waits 5 ms and half a round trip for absent voters. Skipping that wait for a distant one should have saved 15 ms across regions. It did for a paused primary (177 to 166 ms), but the p99 under kills
+  rose from 88 to 249 ms. We did not find out why, and kept the wait.
 - A primary that stalls for 150 ms of every 467 ms now transfers its role. The tests that such stalls cause no election give it the highest priority.
 
 ## Checksums
@@ -54,3 +61,11 @@ Five voters in network namespaces on three busy cores, with four clients that wr
 | A round trip of 100 ms | 2,390; 2,065; 2,334 | 40; 41 |
 | 25% packet loss | 2,369; 1,808; 2,316 | 38; 39 |
 | Stopped for 95 of every 100 ms | 2,394; 1,717; 2,276 | 38; 42 |
+
+Three regions in the simulation, with round trips of 20, 70 and 70 ms, and 150 clients with zone labels that stand for 6,000 (`BenchmarkRegions`). The table has the p99 of five seeds, in ms.
+
+| Fault every 3 s | Without a master lease | With one of 50 ms |
+|---|---|---|
+| None | 28 | 28-29 |
+| Kill | 71-140; 151 in one of nine further seeds | 81-103 |
+| Pause | 174-191 | 196-239 |

@@ -14,6 +14,9 @@ const (
 	transferDelayTimeouts = 30
 	// After idleProbeFactor probe intervals without a request, the interval grows by that factor.
 	idleProbeFactor = 8
+	// stablePrimaryTime precedes a transfer to a voter that is nearer but not much faster. That voter has the clients,
+	// which repeated failures of the primary would disconnect each time.
+	stablePrimaryTime = 5 * time.Second
 )
 
 // location holds this voter's measurements of its own speed and of its distances.
@@ -153,6 +156,8 @@ func (n *Node) isBetterPrimary(raftID uint64) bool {
 	case load.Priority < priority && !n.IsLagging():
 		return false
 	}
-	link := &backup.State.link
-	return link.IsCurrent(n.now, n.getProbeInterval()) && link.GetEstimate().IsMuchFasterThan(n.location.survey.Estimate)
+	link, own := &backup.State.link, n.location.survey.Estimate
+	isStable := n.now-n.leadership.times.Elected > stablePrimaryTime
+	return link.IsCurrent(n.now, n.getProbeInterval()) &&
+		(link.GetEstimate().IsMuchFasterThan(own) || isStable && link.GetEstimate().IsNearerThan(own))
 }

@@ -136,6 +136,14 @@ func TestSlowVoterLosesTheElection(t *testing.T) {
 	}
 }
 
+func TestSlowBackupWithClientsCausesNoTransfer(t *testing.T) {
+	runWithEachSlowness(t, func(s *simulation, hosts []*host, slowDown func(*host)) {
+		hosts[1].extraConnectionCount, hosts[2].extraConnectionCount = 100, 100
+		slowDown(hosts[1])
+		s.requirePrimaryChanges(0, func() { s.runFor(3 * adaptationTime) })
+	})
+}
+
 // The role itself is slow here, so no transfer helps.
 func TestTransfersBackOffIfEveryPrimaryIsSlow(t *testing.T) {
 	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
@@ -165,7 +173,7 @@ func (s *simulation) startRegions() (local []*host) {
 		h.extraConnectionCount = 1000
 	}
 	s.startWrites(local[0])
-	s.runFor(adaptationTime)
+	s.runFor(2 * adaptationTime)
 	return local
 }
 
@@ -186,17 +194,22 @@ func TestPrimaryReturnsToTheClientsAfterARollingRestart(t *testing.T) {
 	})
 }
 
-func TestVoterBesideTheClientsWinsTheElection(t *testing.T) {
+// The distant voter has the fewest clients.
+func TestRepeatedKillsAcrossRegionsCauseNoTransferAndElectNoDistantVoter(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
-		local := s.startRegions()
+		local, distant := s.startRegions(), s.hosts[2]
+		s.hosts[1].extraConnectionCount, s.hosts[4].extraConnectionCount = 10, 10
 		for range 4 {
-			primary := s.findPrimary()
-			primary.kill()
-			s.stopAtNextTransition(stateBecamePrimary)
-			s.requireTrue(slices.Contains(local, s.findPrimary()), "the other voter of the zone has won")
-			s.schedule(nil, time.Second, primary.start)
-			s.runFor(3 * time.Second)
+			s.requirePrimaryChanges(1, func() {
+				primary := s.findPrimary()
+				primary.kill()
+				s.schedule(nil, time.Second, primary.start)
+				s.runFor(killInterval)
+			})
+			s.requireTrue(!distant.isPrimary(), "the distant voter has lost")
 		}
+		s.runFor(2 * adaptationTime)
+		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary has returned to the clients")
 	})
 }
 

@@ -44,6 +44,7 @@ func (c *client) getPool() *clientPool {
 		sockets := make([]*socket, 4*len(c.endpoints)) // Each endpoint can have three spare ones.
 		c.pool = &clientPool{client: c, sockets: sockets, wakeTime: clientcore.Never, operationByRequest: map[any]*operation{}}
 		config := clientcore.PoolConfig{Host: c.pool, Observer: c.pool, Random: rand.New(rand.NewPCG(c.simulation.random.Uint64(), 0))}
+		config.Zone = c.simulation.clientZone
 		for _, h := range c.endpoints {
 			config.Endpoints = append(config.Endpoints, h.name)
 		}

@@ -87,6 +87,8 @@ type settings struct {
 	// The members are spread evenly over zoneCount zones, between which a packet takes zoneLatency longer.
 	zoneCount   int
 	zoneLatency time.Duration
+	// clientZone is the zone label of the clients, or "".
+	clientZone string
 	// maxSpoolBytes is that of subscriber.Options, or 0 for no limit.
 	maxSpoolBytes uint64
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/topology/distance"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -26,12 +27,17 @@ type Estimate struct {
 	Latency, PathLatency time.Duration
 }
 
-// IsMuchFasterThan requires half of the latency, or two thirds of the propagation, which has no noise. In both cases
-// the difference must be 10 ms.
+// IsMuchFasterThan requires half of the latency, and a difference of 10 ms.
 func (e Estimate) IsMuchFasterThan(other Estimate) bool {
-	halfPath := e.PathLatency / 2
-	return e.Latency > 0 && e.Latency < other.Latency && (distance.IsMuchSlower(other.Latency, e.Latency) ||
-		distance.IsMuchSlower(other.PathLatency-halfPath, halfPath))
+	return e.Latency > 0 && distance.IsMuchSlower(other.Latency, e.Latency)
+}
+
+// IsNearerThan requires two thirds of the propagation and a difference of 10 ms, most of which remains in the latency.
+// That separates the region of the clients from the next one, whose latency is just under twice as long.
+func (e Estimate) IsNearerThan(other Estimate) bool {
+	halfPath, gain := e.PathLatency/2, other.PathLatency-e.PathLatency
+	return e.Latency > 0 && distance.IsMuchSlower(other.PathLatency-halfPath, halfPath) &&
+		other.Latency-e.Latency > gain/2
 }
 
 // Link holds the measurements of the path to one other voter. The zero value has none.
@@ -99,7 +105,9 @@ type Survey struct {
 	Distances *Distances
 
 	writeLatency, stalledTime, largeWriteTime distance.RoundTrip
-	connectionCount                           uint32
+	// meanLatency smooths Estimate.Latency.
+	meanLatency     time.Duration
+	connectionCount uint32
 }
 
 // Sample describes this voter during one probe interval.
@@ -127,6 +135,7 @@ func (s *Survey) Update(peers []Peer, sample Sample) {
 	s.connectionCount = sample.ConnectionCount
 	current := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !peer.IsCurrent })
 	s.Estimate, s.FasterVoterCount = s.computeEstimate(current, (len(peers)+1)/2), 0
+	s.meanLatency = timing.SmoothEstimate(s.meanLatency, s.Estimate.Latency)
 	for _, peer := range current {
 		if peer.Link.GetEstimate().IsMuchFasterThan(s.Estimate) {
 			s.FasterVoterCount++
@@ -141,26 +150,24 @@ func (s *Survey) computeEstimate(peers []Peer, requiredCount int) Estimate {
 		return Estimate{}
 	}
 	var acknowledgements, paths, jitters []time.Duration
-	var latencySum, pathSum float64
-	ownWeight := float64(s.connectionCount) + baseConnectionCount
-	totalWeight := ownWeight
+	pathSum, totalWeight := 0.0, float64(s.connectionCount)+baseConnectionCount
 	for _, peer := range peers {
 		report, high, path := peer.Link.latest, peer.Link.roundTrip.GetHigh(), peer.Link.roundTrip.GetMinimum()
 		acknowledgements = append(acknowledgements, high+time.Duration(report.WriteLatencyNs))
 		paths, jitters = append(paths, path), append(jitters, high-path)
 		weight := float64(report.ConnectionCount) + baseConnectionCount
-		latencySum += weight * float64(high)
-		pathSum += weight * float64(path)
-		totalWeight += weight
+		pathSum, totalWeight = pathSum+weight*float64(path), totalWeight+weight
 	}
-	// This voter's own clients wait only for its stalls, which delay all of its links.
-	latencySum += ownWeight * float64(slices.Min(jitters))
-	slices.Sort(acknowledgements)
-	slices.Sort(paths)
-	commitLatency := max(acknowledgements[requiredCount-1], s.writeLatency.GetHigh())
+	getQuorumValue := func(values []time.Duration) time.Duration {
+		slices.Sort(values)
+		return values[requiredCount-1]
+	}
+	// The clients' path counts only the jitter that this voter has on most links. That of a slow backup is the same
+	// for every primary, and would only add noise.
+	clientPath, commitLatency := time.Duration(pathSum/totalWeight), getQuorumValue(acknowledgements)
 	return Estimate{
-		Latency:     commitLatency + time.Duration(latencySum/totalWeight),
-		PathLatency: paths[requiredCount-1] + time.Duration(pathSum/totalWeight),
+		Latency:     max(commitLatency, s.writeLatency.GetHigh()) + clientPath + getQuorumValue(jitters),
+		PathLatency: getQuorumValue(paths) + clientPath,
 	}
 }
 
@@ -185,7 +192,10 @@ func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
 	probe := &peerwire.LinkProbe{
 		SentAtNs: int64(now), Zone: s.Zone, ConnectionCount: s.connectionCount,
 		WriteLatencyNs: int64(s.writeLatency.GetHigh()),
-		LatencyNs:      int64(s.Estimate.Latency), PathLatencyNs: int64(s.Estimate.PathLatency),
+		PathLatencyNs:  int64(s.Estimate.PathLatency),
+	}
+	if s.Estimate.Latency > 0 { // Among equally slow voters, one is usually fast for a moment.
+		probe.LatencyNs = int64(max(s.Estimate.Latency, s.meanLatency))
 	}
 	if link.unechoedSentAt != 0 {
 		probe.EchoSentAtNs, probe.EchoDelayNs = link.unechoedSentAt, int64(now-link.unechoedReceivedAt)

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// measureRegions returns the p99 of a fleet in the first of three regions, while stopPrimary runs every 3 s.
+func (s *simulation) measureRegions(masterLease time.Duration, faultCount int, stopPrimary func(*host)) time.Duration {
+	chosen := newFleetSettings(0, 150)
+	chosen.linkLatency, chosen.timing.MasterLease = 250*time.Microsecond, masterLease
+	chosen.zoneCount, chosen.zoneLatency, chosen.keepsMessageOrder = 3, 10*time.Millisecond, true
+	chosen.clientZone = "zone0"
+	s.startHealthyCell(chosen)
+	s.hosts[2].link.extraDelay = 25 * time.Millisecond
+	f := s.startFleet(workerInterval)
+	f.measure(8 * time.Second)
+	for index := range faultCount {
+		s.schedule(nil, time.Duration(index)*killInterval, func() { stopPrimary(s.findPrimary()) })
+	}
+	_, p99 := f.measure(time.Duration(faultCount) * killInterval)
+	return p99
+}
+
+func TestRequestsAcrossRegionsTakeOneRoundTripToTheNearestRegion(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.requireWithin(35*time.Millisecond, s.measureRegions(0, 1, func(*host) {}), "the p99")
+	})
+}
+
+// BenchmarkRegions reports simulated values, which one iteration gives exactly. See journal/primary-placement.md.
+func BenchmarkRegions(b *testing.B) {
+	for name, stopPrimary := range map[string]func(*host){
+		"none": func(*host) {},
+		"kill": func(h *host) {
+			h.kill()
+			h.simulation.schedule(nil, time.Second, h.start)
+		},
+		"pause": func(h *host) { h.simulation.schedule(nil, time.Second, h.simulation.pause(&h.process.tasks)) },
+	} {
+		for _, masterLease := range []time.Duration{0, 50 * time.Millisecond} {
+			b.Run(fmt.Sprint(name, "/lease=", masterLease), func(b *testing.B) {
+				for b.Loop() {
+					require.Nil(b, runScenario(*firstSeed, nil, func(s *simulation) {
+						b.ReportMetric(1000*s.measureRegions(masterLease, 6, stopPrimary).Seconds(), "p99-ms")
+					}).Violation)
+				}
+			})
+		}
+	}
+}
