@@ -217,8 +217,8 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	}
 	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
-	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {
-		return p.watchLargeWrite(c, now)
+	if now >= stallTime && now >= c.stalledUntil && c.isQueuedForLog(call) && !p.config.DisableProbes {
+		return p.watchQueuedWrite(c, now)
 	}
 	if now >= stallTime {
 		if now >= c.stalledUntil {
@@ -241,9 +241,17 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	return stallTime
 }
 
-// watchLargeWrite probes c while a large write is late there, and returns when to check again. Such a write waits for
-// its turn in the log, which a second copy would use too. Only a smaller call shows that the gateway has stalled.
-func (p *Pool) watchLargeWrite(c *connection, now time.Duration) time.Duration {
+// isQueuedForLog reports whether call, if it is late at c, probably waits for its turn in the log, which a second copy
+// would use too.
+func (c *connection) isQueuedForLog(call *Call) bool {
+	operation := call.Request.Describe()
+	isGeneralWrite := operation.Class == wire.ClassMutation && operation.Lane == wire.LaneGeneral
+	return call.Request.IsLargeWrite() || (isGeneralWrite && c.credit.GetHasWriteBacklog())
+}
+
+// watchQueuedWrite probes c while a call with isQueuedForLog is late there, and returns when to check again. Only
+// another call, or the end of the backlog, shows that the gateway has stalled.
+func (p *Pool) watchQueuedWrite(c *connection, now time.Duration) time.Duration {
 	delay := p.getStallDelay(c)
 	if now < c.receivedAt+delay {
 		return c.receivedAt + delay

@@ -78,6 +78,8 @@ type Call struct {
 	class     wire.Class
 	lane      wire.Lane
 	costBytes int
+	// admittedAt is set for a mutation.
+	admittedAt time.Duration
 	readState
 	shareUse
 }
@@ -135,7 +137,7 @@ func (g *Gateway) startRequest(call *Call) {
 	g.maybeShareProgress(c)
 	if call.class == wire.ClassMutation {
 		c.account.mutationCount++
-		call.routed.IsBulk = c.account.mutationCount > bulkMutationCount
+		call.routed.IsBulk, call.admittedAt = c.account.mutationCount > bulkMutationCount, g.now
 	}
 	call.routed.Done = func(response *wire.Response) { g.finishRouted(call, response) }
 	if call.class == wire.ClassAdministration && c.Caller != nil && !c.Caller.Operator {
@@ -150,6 +152,7 @@ func (g *Gateway) finishRouted(call *Call, response *wire.Response) {
 	c, chargedBytes := call.Client, 0
 	if call.class == wire.ClassMutation {
 		c.account.mutationCount--
+		g.recordWriteLatency(call, response)
 	} else if call.class == wire.ClassRead && response.Error == nil {
 		sizeBytes := response.SizeVT()
 		c.account.recordReadCost(sizeBytes)

@@ -28,6 +28,11 @@ const (
 	// SmallMessageBytes bounds the requests and responses of which an account may have one even if nothing is free.
 	SmallMessageBytes    = 8 << 10
 	maxConcurrentBackups = 2
+
+	// The credit reports a write backlog for writeBacklogDuration after a mutation has taken writeBacklogLatency, which
+	// is half of the time after which a client can hedge it. A gateway that completes nothing thus reports none.
+	writeBacklogLatency  = 150 * time.Millisecond
+	writeBacklogDuration = time.Second
 )
 
 // budget is a wire.Lane, or one of these.
@@ -67,6 +72,7 @@ type admission struct {
 	// credit is immutable. The clients of a principal whose requests all fit in lightCredit's window get that instead, so
 	// that the connections of another principal do not shrink their windows.
 	credit, lightCredit *wire.Credit
+	writeBacklogUntil   time.Duration
 }
 
 func newAdmission(limits Limits) admission {
@@ -122,6 +128,15 @@ func (a *admission) charge(owner *account, kind budget, amount int) {
 	a.total[kind] += amount
 }
 
+// recordWriteLatency takes the response to a mutation.
+func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
+	code := response.GetError().GetCode()
+	hasResult := !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN
+	if hasResult && call.lane == wire.LaneGeneral && g.now-call.admittedAt >= writeBacklogLatency {
+		g.writeBacklogUntil = g.now + writeBacklogDuration
+	}
+}
+
 func (g *Gateway) updateCredit(isNewPeriod bool) {
 	roundDown := func(sizeBytes int) uint32 { return 1 << bits.Len(uint(max(sizeBytes, 0)/2)) }
 	computeWindow := func(freeBytes int) uint32 { return roundDown((freeBytes - 1) / windowDivisor) }
@@ -139,8 +154,13 @@ func (g *Gateway) updateCredit(isNewPeriod bool) {
 	windowBytes = min(windowBytes, computeWindow(g.getFree(wire.LaneGeneral)))
 	reservedBytes := computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases)))
 	intervalMs := uint32(g.GetSendInterval() / time.Millisecond)
-	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes || intervalMs != g.credit.SendIntervalMs {
-		g.credit = &wire.Credit{WindowBytes: windowBytes, ReservedWindowBytes: reservedBytes, SendIntervalMs: intervalMs}
+	hasWriteBacklog := g.now < g.writeBacklogUntil
+	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes ||
+		intervalMs != g.credit.SendIntervalMs || hasWriteBacklog != g.credit.HasWriteBacklog {
+		g.credit = &wire.Credit{
+			WindowBytes: windowBytes, ReservedWindowBytes: reservedBytes, SendIntervalMs: intervalMs,
+			HasWriteBacklog: hasWriteBacklog,
+		}
 	}
 	if principalCount := len(g.shares.loadByPrincipal); principalCount > 0 {
 		shareBytes := g.limit[wire.LaneGeneral] / backlogDivisor / principalCount
@@ -155,7 +175,7 @@ func (g *Gateway) updateLightCredit(windowBytes uint32) {
 	case windowBytes == common.WindowBytes:
 		g.lightCredit = common
 	case windowBytes != light.WindowBytes, common.ReservedWindowBytes != light.ReservedWindowBytes,
-		common.SendIntervalMs != light.SendIntervalMs:
+		common.SendIntervalMs != light.SendIntervalMs, common.HasWriteBacklog != light.HasWriteBacklog:
 		g.lightCredit = proto.CloneOf(common)
 		g.lightCredit.WindowBytes = windowBytes
 	}

@@ -205,3 +205,21 @@ func TestNewPrimaryTellsItsClientsGradually(t *testing.T) {
 		require.InDelta(t, expectedCount, h.unpushedCount, 5)
 	}
 }
+
+func TestWriteBacklogIsReportedOnlyWhileLateWritesComplete(t *testing.T) {
+	h := newHarness(t, Limits{})
+	c := h.connect()
+	completeWriteAfter := func(latency time.Duration) (hasWriteBacklog bool) {
+		h.isHolding = true
+		c.send(newPut(0, "/file"))
+		h.runFor(latency)
+		require.False(t, h.GetHello().Credit.HasWriteBacklog, "no write has completed")
+		h.isHolding = false
+		h.runUntilIdle()
+		h.runFor(ProbePeriod)
+		return h.GetHello().Credit.HasWriteBacklog
+	}
+	require.False(t, completeWriteAfter(writeBacklogLatency/10))
+	require.True(t, completeWriteAfter(time.Second))
+	require.True(t, completeWriteAfter(writeBacklogDuration+ProbePeriod))
+}

@@ -1098,8 +1098,11 @@ type Credit struct {
 	// If not 0, the gateway's link has recently been full. A client whose replies are late waits for up
 	// to this long between two packets.
 	SendIntervalMs uint32 `protobuf:"varint,3,opt,name=send_interval_ms,json=sendIntervalMs,proto3" json:"send_interval_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True while the mutations of window_bytes complete, but late. They wait for their turn in the log, so a second
+	// copy at another gateway would only lengthen that queue.
+	HasWriteBacklog bool `protobuf:"varint,4,opt,name=has_write_backlog,json=hasWriteBacklog,proto3" json:"has_write_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Credit) Reset() {
@@ -1151,6 +1154,13 @@ func (x *Credit) GetSendIntervalMs() uint32 {
 		return x.SendIntervalMs
 	}
 	return 0
+}
+
+func (x *Credit) GetHasWriteBacklog() bool {
+	if x != nil {
+		return x.HasWriteBacklog
+	}
+	return false
 }
 
 // GatewayStatus is sent in ServerHello, with tag 0 when it changes, and in reply to Ping.
@@ -9584,11 +9594,12 @@ const file_client_proto_rawDesc = "" +
 	"\fgateway_only\x18\x04 \x01(\bR\vgatewayOnly\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12#\n" +
 	"\ris_restricted\x18\n" +
-	" \x01(\bR\fisRestricted\"\x89\x01\n" +
+	" \x01(\bR\fisRestricted\"\xb5\x01\n" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
-	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xbe\x02\n" +
+	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\x12*\n" +
+	"\x11has_write_backlog\x18\x04 \x01(\bR\x0fhasWriteBacklog\"\xbe\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +

@@ -65,3 +65,30 @@ func TestSessionsStaySafeOnLinksThatSuddenlyFill(t *testing.T) {
 	knownissue.ExpectFailure(t, "known-4", violation == nil)
 	require.Contains(t, fmt.Sprint(violation), stateJeopardy)
 }
+
+// Many clients send twice the writes that the primary's link carries. Every gateway is equally late, so a hedge would
+// only put a second copy into the log.
+func runWriteBacklogOfAFleet(s *simulation) {
+	const clientCount, duration = 200, 4 * time.Second
+	s.startOverloadCell(smallWrites)
+	var clients []*client
+	for range clientCount {
+		c := s.addClient()
+		clients = append(clients, c)
+		s.schedule(nil, s.drawDuration(0, time.Second), func() { c.createSession(wire.DefaultSessionLease, func() {}) })
+	}
+	s.runFor(2 * time.Second)
+	startedAt, writeCount, completedCount := s.now, smallWrites.writesPerSecond*int(duration/time.Second), 0
+	for index := range writeCount {
+		s.schedule(nil, s.drawDuration(0, duration), func() {
+			put := s.newPutRequest(filePaths[0])
+			put.GetTransaction().Operations[0].Content = make([]byte, smallWrites.fileBytes)
+			clients[index%clientCount].startSessionCall(put, unlimitedTimeout, func(*operation) { completedCount++ })
+		})
+	}
+	s.stopWhen("the backlog ends", func() bool { return completedCount == writeCount })
+	hedgeCount := s.result.Coverage[stateHedged]
+	s.tracef("measure", "%d writes took %v, with %d hedges", writeCount, s.now-startedAt, hedgeCount)
+	s.requireTrue(20*hedgeCount <= writeCount, fmt.Sprintf("5%% of %d writes are hedged, not %d", writeCount, hedgeCount))
+	s.requireNever(stateJeopardy)
+}
