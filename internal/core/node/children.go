@@ -1,21 +1,27 @@
 package node
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-// stepChildRequests lets the children's requests share a poll with the clients. A parent under load thus sends one
-// frame upward for each poll, however many children it has.
-func (n *Node) stepChildRequests() {
-	if n.isPaced && !n.hasPolled {
-		return
+// stepChildRequests lets the children's requests share a frame that goes upward in this round, or else the next poll.
+// A parent under load thus sends no more frames than a member without children. A backup's frame usually acknowledges
+// an entry, so the commands arrive just in time for the next one. It reports whether there were any requests.
+func (n *Node) stepChildRequests() (hasStepped bool) {
+	if n.isPaced && !n.hasPolled && !slices.Contains(n.contactedPeers, cmp.Or(n.view.Parent, n.view.Primary)) {
+		return false
 	}
+	hasStepped = len(n.childRequests) > 0
 	for _, message := range n.childRequests {
 		n.stepRouter(message)
 	}
 	clear(n.childRequests)
 	n.childRequests = n.childRequests[:0]
+	return hasStepped
 }
 
 // serveChildren ends a round. It requires an attached replica.

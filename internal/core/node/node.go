@@ -167,7 +167,8 @@ func (n *Node) Flush() {
 	n.flushRouterAndCore()
 	n.updateStatus()
 	n.gateway.Flush()
-	if len(n.internal) > 0 {
+	hasChildRequests := n.stepChildRequests()
+	if hasChildRequests || len(n.internal) > 0 {
 		n.flushRouterAndCore()
 	}
 	if n.replica != nil {

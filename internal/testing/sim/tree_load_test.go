@@ -25,8 +25,8 @@ type treeLoad struct {
 type treeTraffic struct {
 	primaryBytes, primaryFrames float64
 	// logCopiesByZone counts the copies of each entry that cross into a zone, including those for voters.
-	logCopiesByZone   map[int]float64
-	p99, p99WithKills time.Duration
+	logCopiesByZone         map[int]float64
+	mean, p99, p99WithKills time.Duration
 }
 
 // measureTreeLoad keeps every gateway busy enough to pace its polls.
@@ -74,6 +74,9 @@ func (s *simulation) measureTreeLoad(load treeLoad) (traffic treeTraffic) {
 	}
 	_, traffic.p99 = f.measure(duration)
 	s.network.observe = nil
+	for _, latency := range f.latencies {
+		traffic.mean += latency / time.Duration(len(f.latencies))
+	}
 	for zone := range traffic.logCopiesByZone {
 		traffic.logCopiesByZone[zone] /= float64(s.log.getLastIndex() - firstIndex)
 	}
@@ -112,7 +115,7 @@ func TestGatewaysAddNoTrafficToThePrimary(t *testing.T) {
 
 // BenchmarkTreeDesigns reports simulated values, which one iteration gives exactly. See journal/gateway-tree.md.
 func BenchmarkTreeDesigns(b *testing.B) {
-	for _, gatewayCount := range []int{4, 24} {
+	for _, gatewayCount := range []int{4, 10, 24} {
 		for _, design := range []struct {
 			name string
 			treeLoad
@@ -129,6 +132,7 @@ func BenchmarkTreeDesigns(b *testing.B) {
 				}
 				b.ReportMetric(traffic.primaryBytes/1000, "primary-kB/s")
 				b.ReportMetric(traffic.primaryFrames, "primary-frames/s")
+				b.ReportMetric(traffic.mean.Seconds()*1000, "mean-ms")
 				b.ReportMetric(traffic.p99.Seconds()*1000, "p99-ms")
 				b.ReportMetric(traffic.p99WithKills.Seconds()*1000, "p99-with-kills-ms")
 			})
