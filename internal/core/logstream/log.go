@@ -51,9 +51,6 @@ type Log struct {
 	tail       []logwire.CommittedEntry
 	tailBytes  int
 
-	// uncommitted holds entries above Last, by index.
-	uncommitted map[uint64]logwire.CommittedEntry
-
 	confirmed             *peerwire.ConfirmedState
 	configuration         *peerwire.StreamConfiguration
 	configurationChecksum uint64
@@ -115,7 +112,6 @@ func (l *Log) Append(entries []logwire.CommittedEntry) {
 			l.SetConfiguration(&peerwire.StreamConfiguration{Index: entry.Index, Encoded: entry.Configuration})
 			entry.Configuration = nil
 		}
-		delete(l.uncommitted, entry.Index)
 		l.tail, l.tailBytes = append(l.tail, entry), l.tailBytes+MeasureEntries(entry)
 	}
 	for l.tailBytes > maxTailBytes || len(l.tail) > maxTailCount {
@@ -125,26 +121,9 @@ func (l *Log) Append(entries []logwire.CommittedEntry) {
 	}
 }
 
-// AddUncommitted takes an entry that children may get before its commit.
-func (l *Log) AddUncommitted(entry logwire.CommittedEntry) {
-	if l.uncommitted == nil {
-		l.uncommitted = map[uint64]logwire.CommittedEntry{}
-	}
-	if entry.Index > l.Last().Index && len(l.uncommitted) < maxTailCount {
-		l.uncommitted[entry.Index] = entry
-	}
-}
-
-// FindUncommitted returns the latest argument of AddUncommitted with index, unless that index has committed.
-func (l *Log) FindUncommitted(index uint64) (entry logwire.CommittedEntry, isFound bool) {
-	entry, isFound = l.uncommitted[index]
-	return entry, isFound
-}
-
 // Restart drops all entries, and continues after last. The stored log counts as empty until SetStoredIndex.
 func (l *Log) Restart(last logposition.Position) {
 	l.beforeTail, l.tail, l.tailBytes, l.storedIndex = last, nil, 0, 0
-	clear(l.uncommitted)
 }
 
 // SetStoredIndex reports that the stored log has the committed entries up to index.

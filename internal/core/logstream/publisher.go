@@ -75,8 +75,6 @@ type child struct {
 	sentAt        time.Duration
 	inFlight      []sentPage
 	inFlightBytes int
-	// uncommittedTerms are those of the entries after sent that the child has got before their commit.
-	uncommittedTerms []uint64
 }
 
 type sentPage struct {
@@ -111,10 +109,9 @@ func (p *Publisher) Subscribe(name string, cellID uint64, subscription *peerwire
 	}
 	if subscription.StreamId != c.subscription.GetStreamId() {
 		c.sent, c.inFlight, c.inFlightBytes = &peerwire.LogPosition{Index: subscription.ReceivedIndex}, nil, 0
-		c.uncommittedTerms = nil
 	}
 	if subscription.ReceivedIndex > c.sent.GetIndex() { // A page of an earlier stream has arrived after all.
-		c.sent, c.uncommittedTerms = &peerwire.LogPosition{Index: subscription.ReceivedIndex}, nil
+		c.sent = &peerwire.LogPosition{Index: subscription.ReceivedIndex}
 	}
 	c.subscription, c.isOfCell, c.heardAt, c.isStatusDue = subscription, cellID == p.genesis.CellId, p.now, true
 	for ; len(c.inFlight) > 0 && c.inFlight[0].lastIndex <= subscription.StoredIndex; c.inFlight = c.inFlight[1:] {
@@ -200,39 +197,15 @@ func (p *Publisher) sendEntries(c *child) {
 		}
 		p.sendPage(c, entries)
 	}
-	p.sendUncommitted(c)
 	if len(c.inFlight) > 0 && p.now-c.sentAt > 2*SubscriptionInterval {
 		p.sendPage(c, nil)
-	}
-}
-
-func (p *Publisher) sendUncommitted(c *child) {
-	previousIndex := c.sent.Index + uint64(len(c.uncommittedTerms))
-	page := &peerwire.LogPage{Previous: &peerwire.LogPosition{Index: previousIndex}, IsUncommitted: true}
-	for index := previousIndex + 1; c.inFlightBytes < windowBytes; index++ {
-		entry, isFound := p.log.FindUncommitted(index)
-		if !isFound {
-			break
-		}
-		page.Entries = append(page.Entries, &peerwire.StreamEntry{Term: entry.Term, Payload: entry.Payload})
-		c.uncommittedTerms = append(c.uncommittedTerms, entry.Term)
-	}
-	if len(page.Entries) > 0 {
-		p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, IsForChild: true, LogPage: page})
 	}
 }
 
 func (p *Publisher) sendPage(c *child, entries []logwire.CommittedEntry) {
 	page := &peerwire.LogPage{StreamId: c.subscription.StreamId, Previous: c.sent}
 	for _, entry := range entries {
-		sent := &peerwire.StreamEntry{Term: entry.Term, Payload: entry.Payload}
-		if len(c.uncommittedTerms) > 0 {
-			if c.uncommittedTerms[0] == entry.Term {
-				sent.Payload, sent.WasSent = nil, true
-			}
-			c.uncommittedTerms = c.uncommittedTerms[1:]
-		}
-		page.Entries = append(page.Entries, sent)
+		page.Entries = append(page.Entries, &peerwire.StreamEntry{Term: entry.Term, Payload: entry.Payload})
 	}
 	p.send(c.name, &peerwire.PeerMessage{CellId: p.genesis.CellId, IsForChild: true, LogPage: page})
 	c.sentAt = p.now

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/apply"
-	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/consensus/logcache"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/logstream"
@@ -86,14 +85,7 @@ func (e *voterEffects) Publish(publication apply.Publication) {
 	e.memberEffects.Publish(publication)
 }
 
-func (e *voterEffects) Persist(message *raftpb.Message) {
-	e.logWrites = append(e.logWrites, message)
-	for _, entry := range message.Entries {
-		e.log.AddUncommitted(
-			logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: consensus.GetPayload(entry)},
-		)
-	}
-}
+func (e *voterEffects) Persist(message *raftpb.Message) { e.logWrites = append(e.logWrites, message) }
 
 func (e *voterEffects) dispatchWrites() {
 	if len(e.logWrites) > 0 {

@@ -77,13 +77,6 @@ func (c *Core) followStatus(status *peerwire.ParentStatus) {
 
 func (c *Core) receivePage(page *peerwire.LogPage) {
 	previous, last := logposition.Get(page.Previous), c.log.Last()
-	if page.IsUncommitted {
-		for offset, entry := range page.Entries {
-			index := previous.Index + 1 + uint64(offset)
-			c.log.AddUncommitted(logwire.CommittedEntry{Index: index, Term: entry.Term, Payload: entry.Payload})
-		}
-		return
-	}
 	if previous.Index > last.Index {
 		if page.StreamId == c.stream.id {
 			c.stream.restart()
@@ -105,14 +98,6 @@ func (c *Core) receivePage(page *peerwire.LogPage) {
 	entries := make([]logwire.CommittedEntry, 0, len(page.Entries))
 	for offset, entry := range page.Entries[knownCount:] {
 		index := last.Index + 1 + uint64(offset)
-		if entry.WasSent {
-			early, isFound := c.log.FindUncommitted(index)
-			if !isFound || early.Term != entry.Term {
-				c.stream.restart()
-				return
-			}
-			entry.Payload = early.Payload
-		}
 		entries = append(entries, logwire.CommittedEntry{Index: index, Term: entry.Term, Payload: entry.Payload})
 	}
 	c.log.Append(entries)

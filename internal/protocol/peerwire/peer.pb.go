@@ -1244,10 +1244,8 @@ type LogPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// The entry before the first one.
-	Previous *LogPosition   `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	Entries  []*StreamEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The entries may never commit, and previous has no term. A later page names those that do.
-	IsUncommitted bool `protobuf:"varint,4,opt,name=is_uncommitted,json=isUncommitted,proto3" json:"is_uncommitted,omitempty"`
+	Previous      *LogPosition   `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Entries       []*StreamEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,20 +1301,11 @@ func (x *LogPage) GetEntries() []*StreamEntry {
 	return nil
 }
 
-func (x *LogPage) GetIsUncommitted() bool {
-	if x != nil {
-		return x.IsUncommitted
-	}
-	return false
-}
-
 type StreamEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// An encoded Entry. Unset in the entries of the consensus layer.
-	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3,oneof" json:"payload,omitempty"`
-	// The payload is that of the uncommitted entry with this index and term.
-	WasSent       bool `protobuf:"varint,3,opt,name=was_sent,json=wasSent,proto3" json:"was_sent,omitempty"`
+	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3,oneof" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,13 +1352,6 @@ func (x *StreamEntry) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
-}
-
-func (x *StreamEntry) GetWasSent() bool {
-	if x != nil {
-		return x.WasSent
-	}
-	return false
 }
 
 // SnapshotRequest asks a member of the cell for a state that has applied min_index.
@@ -3906,16 +3888,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"E\n" +
 	"\x13StreamConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xb7\x01\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x90\x01\n" +
 	"\aLogPage\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x124\n" +
 	"\bprevious\x18\x02 \x01(\v2\x18.lockcell.v1.LogPositionR\bprevious\x122\n" +
-	"\aentries\x18\x03 \x03(\v2\x18.lockcell.v1.StreamEntryR\aentries\x12%\n" +
-	"\x0eis_uncommitted\x18\x04 \x01(\bR\risUncommitted\"g\n" +
+	"\aentries\x18\x03 \x03(\v2\x18.lockcell.v1.StreamEntryR\aentries\"L\n" +
 	"\vStreamEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
-	"\apayload\x18\x02 \x01(\fH\x00R\apayload\x88\x01\x01\x12\x19\n" +
-	"\bwas_sent\x18\x03 \x01(\bR\awasSentB\n" +
+	"\apayload\x18\x02 \x01(\fH\x00R\apayload\x88\x01\x01B\n" +
 	"\n" +
 	"\b_payload\"G\n" +
 	"\x0fSnapshotRequest\x12\x17\n" +
