@@ -131,8 +131,6 @@ func (p *Publisher) HasChildren() bool { return len(p.children) > 0 }
 
 // Load describes the clients of a part of the tree.
 type Load struct {
-	// ChildCount excludes the children of relays.
-	ChildCount uint32
 	// LateConnectionCount is the part of ConnectionCount on gateways that are far behind their parents.
 	ConnectionCount, LateConnectionCount uint32
 	// BackloggedGatewayCount counts the gateways with a backlog of connections.
@@ -141,7 +139,6 @@ type Load struct {
 
 // Add adds the clients of another part of the tree.
 func (l *Load) Add(other Load) {
-	l.ChildCount += other.ChildCount
 	l.ConnectionCount += other.ConnectionCount
 	l.LateConnectionCount += other.LateConnectionCount
 	l.BackloggedGatewayCount += other.BackloggedGatewayCount
@@ -151,10 +148,26 @@ func (l *Load) Add(other Load) {
 func (p *Publisher) GetLoad() (load Load) {
 	for _, c := range p.children {
 		if s := c.subscription; c.isStreaming() {
-			load.Add(Load{1, s.ConnectionCount, s.LateConnectionCount, s.BackloggedGatewayCount})
+			load.Add(Load{s.ConnectionCount, s.LateConnectionCount, s.BackloggedGatewayCount})
 		}
 	}
 	return load
+}
+
+// childSummary lets the contacts of a parent judge whether it has room for another child.
+type childSummary struct {
+	count          uint32
+	transferTimeNs int64
+}
+
+func (p *Publisher) summarizeChildren() (summary childSummary) {
+	for _, c := range p.children {
+		if c.isStreaming() {
+			summary.count++
+			summary.transferTimeNs = max(summary.transferTimeNs, c.subscription.TransferTimeNs)
+		}
+	}
+	return summary
 }
 
 // Flush sends the new entries and the due statuses.
@@ -164,10 +177,10 @@ func (p *Publisher) Flush(route Route, announcements Announcements) {
 	if isHeartbeatDue {
 		p.route, p.nextHeartbeatAt = route, p.now+p.heartbeatInterval
 	}
-	childCount := p.GetLoad().ChildCount
+	summary := p.summarizeChildren()
 	for _, c := range p.children {
 		if isHeartbeatDue || c.isStatusDue || c.isStreaming() && c.confirmedIndex != p.log.confirmed.GetIndex() {
-			p.sendStatus(c, announcements, childCount)
+			p.sendStatus(c, announcements, summary)
 		}
 		if c.isStreaming() {
 			p.sendEntries(c)
@@ -216,7 +229,7 @@ func (p *Publisher) sendPage(c *child, entries []logwire.CommittedEntry) {
 	}
 }
 
-func (p *Publisher) sendStatus(c *child, announcements Announcements, childCount uint32) {
+func (p *Publisher) sendStatus(c *child, announcements Announcements, summary childSummary) {
 	p.statusSequence++
 	status := &peerwire.ParentStatus{
 		SubscriberNonce:      c.subscription.Nonce,
@@ -232,7 +245,8 @@ func (p *Publisher) sendStatus(c *child, announcements Announcements, childCount
 		status.Confirmed, status.IsSubscriber = p.log.confirmed, p.route.IsSubscriber
 		status.Primary, status.Term, status.RouteEpoch = p.route.Primary, p.route.Term, p.route.Epoch
 		status.LeaseClockNs, status.StateFormat = int64(announcements.LeaseClock), announcements.StateFormat
-		status.CreditBytes, status.ChildCount = uint32(announcements.CreditBytes), childCount
+		status.CreditBytes, status.ChildCount = uint32(announcements.CreditBytes), summary.count
+		status.ChildTransferTimeNs = summary.transferTimeNs
 		if c.subscription.ConfigurationChecksum != p.log.configurationChecksum {
 			status.Configuration = p.log.configuration
 		}

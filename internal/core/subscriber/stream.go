@@ -165,6 +165,7 @@ func (c *Core) sendSubscription(name string) {
 		if c.spool.sizeBytes <= c.options.MaxSpoolBytes {
 			subscription.StoredIndex = c.log.StoredIndex()
 		}
+		subscription.TransferTimeNs = int64(c.parents.GetTransferTime(c.now))
 		subscription.ConnectionCount = s.load.ConnectionCount
 		subscription.LateConnectionCount = s.load.LateConnectionCount
 		subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount

@@ -23,21 +23,29 @@ var improvementLimits = backoffLimits{
 // children fewer, or else the parent.
 func (s *Selector) reviewParent(now time.Duration) *candidate {
 	s.reviewAt = now + reviewInterval/2 + time.Duration(s.Random.Int64N(int64(reviewInterval)))
-	if better := s.findPreferred(now, s.isFasterOrNearer); better != nil && now >= s.improvement.endsAt {
+	// While the entries fill the links, a candidate is slow because it has children, and no longer once they have left.
+	transferTime := s.transfers.getTransferTime(now)
+	isAvailable := func(c *candidate) bool { return c.grade == gradeHealthy || transferTime > s.MaxDelay }
+	better := s.findPreferred(now, func(c *candidate) bool {
+		return s.isFaster(c, transferTime) || isAvailable(c) && c.rank < s.parent.rank
+	})
+	if better != nil && now >= s.improvement.endsAt {
 		s.improvement.restart(now, improvementLimits)
 		return better
 	}
 	return cmp.Or(s.findPreferred(now, func(c *candidate) bool {
-		return c.grade == gradeHealthy && c.rank == s.parent.rank && now >= c.idleUntil &&
+		return isAvailable(c) && c.rank == s.parent.rank && now >= c.idleUntil &&
 			c.status.ChildCount+1 < s.parent.status.ChildCount &&
 			c.delay.mean <= s.parent.delay.mean+s.HeartbeatInterval/2 // Others may have left it for its delay.
 	}), s.parent)
 }
 
-func (s *Selector) isFasterOrNearer(c *candidate) bool {
-	isFaster := c.IsVoter == s.parent.IsVoter && c.delay.isValid() && s.parent.delay.isSlow() &&
-		s.isMuchSlower(s.parent.delay.mean, c.delay.mean)
-	return isFaster || c.grade == gradeHealthy && c.rank < s.parent.rank
+// isFaster also compares the time that the entries take from the parent with the time that they take from c to its
+// children, so that no child adds to a link that is as full.
+func (s *Selector) isFaster(c *candidate, transferTime time.Duration) bool {
+	ownDelay, otherTransferTime := s.parent.delay.mean, time.Duration(c.status.ChildTransferTimeNs)
+	return c.IsVoter == s.parent.IsVoter && c.delay.isValid() && s.parent.delay.isSlow() &&
+		s.isMuchSlower(ownDelay, c.delay.mean) && s.isMuchSlower(ownDelay+transferTime, c.delay.mean+otherTransferTime)
 }
 
 // findPreferred returns the best working candidate other than the parent that is eligible, or nil.

@@ -731,6 +731,8 @@ type Subscription struct {
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
 	// The part of connection_count on gateways that are far behind their parents.
 	LateConnectionCount uint32 `protobuf:"varint,11,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
+	// The longest recent time from a status of the parent to the arrival of the entry that it names.
+	TransferTimeNs int64 `protobuf:"varint,12,opt,name=transfer_time_ns,json=transferTimeNs,proto3" json:"transfer_time_ns,omitempty"`
 	// The subscriber's clock. The parent answers at once, and so lets it measure the round trip.
 	SentAtNs int64 `protobuf:"varint,10,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
 	// For a receiver that belongs to no cell: Genesis.generation, and whether the membership lists the subscriber.
@@ -842,6 +844,13 @@ func (x *Subscription) GetLateConnectionCount() uint32 {
 	return 0
 }
 
+func (x *Subscription) GetTransferTimeNs() int64 {
+	if x != nil {
+		return x.TransferTimeNs
+	}
+	return 0
+}
+
 func (x *Subscription) GetSentAtNs() int64 {
 	if x != nil {
 		return x.SentAtNs
@@ -884,6 +893,8 @@ type ParentStatus struct {
 	IsSubscriber    bool `protobuf:"varint,16,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// The number of subscribers that take their entries from the sender.
 	ChildCount uint32 `protobuf:"varint,18,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	// The longest of their Subscription.transfer_time_ns.
+	ChildTransferTimeNs int64 `protobuf:"varint,19,opt,name=child_transfer_time_ns,json=childTransferTimeNs,proto3" json:"child_transfer_time_ns,omitempty"`
 	// The oldest entry that the sender retains.
 	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The latest state that a voter has confirmed.
@@ -982,6 +993,13 @@ func (x *ParentStatus) GetIsSubscriber() bool {
 func (x *ParentStatus) GetChildCount() uint32 {
 	if x != nil {
 		return x.ChildCount
+	}
+	return 0
+}
+
+func (x *ParentStatus) GetChildTransferTimeNs() int64 {
+	if x != nil {
+		return x.ChildTransferTimeNs
 	}
 	return 0
 }
@@ -3835,7 +3853,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xb6\x04\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xe0\x04\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3846,7 +3864,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x128\n" +
 	"\x18backlogged_gateway_count\x18\b \x01(\rR\x16backloggedGatewayCount\x12-\n" +
 	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x122\n" +
-	"\x15late_connection_count\x18\v \x01(\rR\x13lateConnectionCount\x12\x1c\n" +
+	"\x15late_connection_count\x18\v \x01(\rR\x13lateConnectionCount\x12(\n" +
+	"\x10transfer_time_ns\x18\f \x01(\x03R\x0etransferTimeNs\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\n" +
 	" \x01(\x03R\bsentAtNs\x12\x1e\n" +
@@ -3854,7 +3873,7 @@ const file_peer_proto_rawDesc = "" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_member\x18\x15 \x01(\bR\bisMember\x123\n" +
-	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xfb\x05\n" +
+	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xb0\x06\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
@@ -3863,7 +3882,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12#\n" +
 	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1f\n" +
 	"\vchild_count\x18\x12 \x01(\rR\n" +
-	"childCount\x12\x1f\n" +
+	"childCount\x123\n" +
+	"\x16child_transfer_time_ns\x18\x13 \x01(\x03R\x13childTransferTimeNs\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x129\n" +
 	"\tconfirmed\x18\x06 \x01(\v2\x1b.lockcell.v1.ConfirmedStateR\tconfirmed\x12\x18\n" +

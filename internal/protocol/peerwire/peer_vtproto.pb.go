@@ -679,6 +679,11 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.TransferTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferTimeNs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LateConnectionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateConnectionCount))
 		i--
@@ -769,6 +774,13 @@ func (m *ParentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChildTransferTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildTransferTimeNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ChildCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildCount))
@@ -3519,6 +3531,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.LateConnectionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateConnectionCount))
 	}
+	if m.TransferTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferTimeNs))
+	}
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
@@ -3596,6 +3611,9 @@ func (m *ParentStatus) SizeVT() (n int) {
 	}
 	if m.ChildCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildCount))
+	}
+	if m.ChildTransferTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildTransferTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6291,6 +6309,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferTimeNs", wireType)
+			}
+			m.TransferTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -6803,6 +6840,25 @@ func (m *ParentStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildTransferTimeNs", wireType)
+			}
+			m.ChildTransferTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildTransferTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14387,6 +14443,25 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferTimeNs", wireType)
+			}
+			m.TransferTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
@@ -14903,6 +14978,25 @@ func (m *ParentStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildTransferTimeNs", wireType)
+			}
+			m.ChildTransferTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildTransferTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
