@@ -221,6 +221,22 @@ func runLogOverload(load logOverload, gatewayCount int) func(*simulation) {
 	}
 }
 
+// The links of the relays are three quarters full, so they collapse if the children gather on a few parents.
+func TestLargeWritesThroughRelaysKeepHalfOfTheCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenario is long, and runs on one goroutine")
+	}
+	t.Parallel()
+	const capacityBytesPerSecond = 50_000_000 / 8 / 4
+	require.Nil(t, runScenario(*firstSeed, nil, func(s *simulation) {
+		result := s.measureLogOverload(logOverload{
+			gatewayCount: 24, linkMbit: 50, fileCount: 1, fileBytes: 250_000, writerCount: 16, duration: 10 * time.Second,
+		})
+		s.requireNever(stateJeopardy)
+		s.requireTrue(result.bytesPerSecond >= capacityBytesPerSecond/2, fmt.Sprintf("half is written: %+v", result))
+	}).Violation)
+}
+
 // BenchmarkLogOverload reports simulated values, which one iteration gives exactly. See journal/log-budget.md.
 func BenchmarkLogOverload(b *testing.B) {
 	const duration = 5 * time.Second
