@@ -52,9 +52,11 @@ type connection struct {
 	isRetired, isRejected bool
 }
 
-func (c *connection) flush(now time.Time) {
+func (c *connection) flush(now time.Time, backloggedCount int) {
 	if l := c.link; c == l.current {
-		l.SendFrames(&c.window, now, func(fragments Fragments, sizeBytes int) { c.appendFrame(fragments, sizeBytes, now) })
+		l.SendFrames(&c.window, backloggedCount, now, func(fragments Fragments, sizeBytes int) {
+			c.appendFrame(fragments, sizeBytes, now)
+		})
 	}
 	if c.isAcknowledgementDue && !c.isRetired {
 		c.appendFrame(Fragments{}, 0, now)

@@ -214,9 +214,14 @@ func (m *Mesh) CountGatewayBytes(peer string) int {
 
 // Flush ends a round: it writes to each peer at most once.
 func (m *Mesh) Flush() {
-	now := time.Now()
+	now, backloggedCount := time.Now(), 0
 	for c := range m.connections {
-		c.flush(now)
+		if c == c.link.current && c.link.IsBacklogged(&c.window) {
+			backloggedCount++
+		}
+	}
+	for c := range m.connections {
+		c.flush(now, backloggedCount)
 	}
 }
 

@@ -60,11 +60,19 @@ func (o *Outbox) HasRoom(window *SendWindow, sizeBytes int) bool {
 // CountGatewayBytes returns the unsent bytes of LaneGateway.
 func (o *Outbox) CountGatewayBytes() int { return o.queues[LaneGateway].Len() }
 
-// SendFrames passes the frames that window allows to send, and records them in window. fragments is valid during the call.
-func (o *Outbox) SendFrames(window *SendWindow, now time.Time, send func(fragments Fragments, sizeBytes int)) {
-	queueDelay := maxQueueDelay
+// IsBacklogged reports whether the unsent part of the log's lane exceeds what window allows.
+func (o *Outbox) IsBacklogged(window *SendWindow) bool {
+	return o.queues[LaneLog].Len() > window.getAvailableBytes(maxQueueDelay)
+}
+
+// SendFrames passes the frames that window allows to send, and records them in window. fragments is valid during the
+// call. backloggedCount is the number of the member's connections for which IsBacklogged is true.
+func (o *Outbox) SendFrames(
+	window *SendWindow, backloggedCount int, now time.Time, send func(fragments Fragments, sizeBytes int),
+) {
+	queueDelay := min(maxQueueDelay, maxSharedQueueDelay/time.Duration(max(backloggedCount, 1)))
 	if o.isCatchingUp && o.queues[LaneLog].Len() > 0 {
-		queueDelay = MaxCatchUpQueueDelay
+		queueDelay = min(queueDelay, MaxCatchUpQueueDelay)
 	}
 	for sentBytes, availableBytes := 0, window.getAvailableBytes(queueDelay); ; {
 		fragments, sizeBytes := o.takeFragments(sentBytes < availableBytes)

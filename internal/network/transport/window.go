@@ -13,6 +13,8 @@ const (
 	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
 	// silence timeout.
 	maxQueueDelay = 25 * time.Millisecond
+	// maxSharedQueueDelay is divided among the backlogged connections of a member, which fill the queue of one link.
+	maxSharedQueueDelay = 2 * maxQueueDelay
 	// MaxCatchUpQueueDelay is less, because the queue of a catch-up or a snapshot also delays commits and clients.
 	MaxCatchUpQueueDelay = 10 * time.Millisecond
 	// smoothingDivisor is the inverse weight of a new sample, as in TCP's round-trip estimator.

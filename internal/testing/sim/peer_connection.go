@@ -59,8 +59,14 @@ func (p *process) CountQueuedBytes(peer string) int {
 
 // flushFrames ends a round.
 func (p *process) flushFrames() {
+	backloggedCount := 0
 	for _, c := range p.peerConnections {
-		c.outbox.SendFrames(&c.window, time.Unix(0, int64(p.simulation.now)), c.sendFrame)
+		if c.receiver == c.receiver.host.process && c.outbox.IsBacklogged(&c.window) {
+			backloggedCount++
+		}
+	}
+	for _, c := range p.peerConnections {
+		c.outbox.SendFrames(&c.window, backloggedCount, time.Unix(0, int64(p.simulation.now)), c.sendFrame)
 		if c.receivedBytes >= transport.FullFrameBytes {
 			c.sendFrame(transport.Fragments{}, 0)
 		}
