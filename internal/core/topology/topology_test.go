@@ -47,6 +47,18 @@ func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
 	}
 }
 
+func TestSnapshotsComeFromRelaysAndVotersLast(t *testing.T) {
+	members := listMembers(24, 3)
+	var names []string
+	sources := ListSnapshotSources(Member{Name: "new", Zone: "0"}, members)
+	for _, source := range sources {
+		names = append(names, source.Name)
+	}
+	require.Len(t, sources, 8+5)
+	require.ElementsMatch(t, listRelays("0", members), names[6:8])
+	require.ElementsMatch(t, []string{"v0", "v3"}, names[8:10])
+}
+
 // selectorFixture has the candidates a, b and c, whose statuses the test can change between two heartbeats.
 type selectorFixture struct {
 	Selector

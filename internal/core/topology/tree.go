@@ -39,9 +39,14 @@ func ListParents(self Member, members []Member) []Member {
 	return listCandidates(self, members, func(name string) bool { return slices.Contains(relays, name) })
 }
 
-// ListSnapshotSources returns the members that the gateway self asks for a snapshot, the preferred first.
+// ListSnapshotSources returns the members that the gateway self asks for a snapshot, the preferred first. The relays
+// follow the other gateways of the zone, because a transfer would also delay their children.
 func ListSnapshotSources(self Member, members []Member) []Member {
-	return listCandidates(self, members, func(string) bool { return true })
+	relays := listRelays(self.Zone, members)
+	isRelay := func(name string) bool { return slices.Contains(relays, name) }
+	others := listCandidates(self, members, func(name string) bool { return !isRelay(name) })
+	others = slices.DeleteFunc(others, func(member Member) bool { return member.IsVoter })
+	return append(others, listCandidates(self, members, isRelay)...)
 }
 
 // listRelays returns the gateways of zone that take the log from a voter and pass it to the others.
