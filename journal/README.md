@@ -22,6 +22,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 ## Reads, writes and leases
 
+- [choosing-a-parent](choosing-a-parent.md): Gateways spread over their parents, leave a slow one, and stay while all are slow.
 - [gateway-tree](gateway-tree.md): Gateways subscribe to the committed log through parents, and add no work to the primary.
 - [client-shedding](client-shedding.md): A member that is much slower than the median asks a fraction of its clients to leave.
 - [package-moves](package-moves.md): Applying the log no longer needs a Raft member, and each protocol has its own package.

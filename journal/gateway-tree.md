@@ -63,7 +63,7 @@ it dials its source, and the parent answers on the connection that the child has
 
 ## Through the parent, or directly to the primary
 
-Both are built; `subscriber.Options.RoutesDirectly` selects the second. These are simulated values: five voters in three zones, 1 ms
+Both were built. No flag selected the second, and a few gateways have no relays and so gain little from it. The commit "Remove the direct route from a gateway to the primary" deleted it. These are simulated values: five voters in three zones, 1 ms
 between machines and 1.5 ms between zones, and 12,500 operations a second. The primary's traffic counts both directions. The
 simulator charges no time for sending, so it understates what the frames cost the learners and the direct route.
 
@@ -84,8 +84,27 @@ Only the last design keeps the primary's work constant, and it costs 4 ms with r
 their next poll, which is what merges the children's frames. With one parent's processor slowed to 60 ms a round, the p99 was 22.0 ms
 half a second later.
 
-**Entries before their commit** are not built. The commit notice would have to travel the same hops as a committed entry does now,
-so an earlier copy saves only the time to transmit its bytes, and it would need truncation on every gateway.
+| A child's requests at its parent | Mean latency with 4; 24 gateways, ms | Primary's frames/s |
+|---|---|---|
+| Wait for the next poll | 11.25; 13.58 | 7,201; 7,493 |
+| Never wait | 10.24; 12.02 | 8,291; 14,625 |
+| **Share any frame that goes upward** | 11.04; 13.44 | 6,832; 7,278 |
+
+## Entries before their commit
+
+The commit "Forward entries to the children before their commit" sends each entry when a backup receives it, and later only its term. The next commit removes that again.
+
+| | When committed | At once |
+|---|---|---|
+| Simulated, 24 gateways: mean; p99, ms | 13.44; 21.4 | 13.42; 21.2 |
+| Simulated writers of 256 KiB on 1 Gbit/s, three seeds: MB/s | 28.4-29.4 | 23.5-25.1 |
+| Simulated writers of 1 MB on 100 Mbit/s: MB/s; median small write, ms | 2.75-3.0; 620-740 | 2.75-2.8; 560-670 |
+| Real processes, three alternating runs: median, ms | 11.1, 5.0, 5.1 | 6.6, 3.8, 5.4 |
+| The same: p99, ms | 55, 37, 39 | 42, 34, 61 |
+
+The real runs had three voters, two gateways and 300 writes of 15 kB a second on two cores of a busy machine, whose noise exceeds any difference.
+A child cannot answer before a voter has applied the entry and confirmed its checksum, and the transmission of a small entry already overlaps that. We suppose that the early copy of a large one delays the backup's
+acknowledgement on the same link.
 
 ## On real processes
 
@@ -97,11 +116,28 @@ In a fleet of 100,000 workers, the parents grew to 8 GB. By reading, a lagging g
 and the parent kept every copy for 10 s. The parent now drops a copy that is still pending. The next run, which also had the backoff of changes of parent,
 stayed below 900 MB.
 
-These remain:
+[Balance and slow parents](choosing-a-parent.md) have their own entry.
 
-- Children are not balanced: one backup had five of ten gateways. A gateway keeps the first parent that answers, among equals.
-- A parent encodes, encrypts and writes on its loop. With five children at ten times the rates, that took 0.11 cores.
-- A snapshot is not paced, and includes the store's garbage.
+### What a hop costs
+
+These are profiles of four gateways at 5.5 MB/s of log and 59,000 operations a second, on twelve cores.
+
+| Work | Share of its process |
+|---|---|
+| A gateway writes its unsynced log | 1.3%. New segments add up to 2%, until the log has 512 MiB and reuses them |
+| A gateway receives and decrypts the entries | 3.2% |
+| A backup with two children encodes their pages and statuses | 1.5% of 0.43 cores |
+| It encrypts and writes for all of its peers | 15.5%, or 0.07 cores |
+
+Three changes were therefore not built. To encode a page is to copy its payloads once, so sharing it would save under 1%. A goroutine for the writes would take about 0.1 cores from the loop of
+a parent at ten times the rates, and add a wake-up to each hop. A gateway without a log would fetch up to 10 s of entries from its parent after each restart, which is 170 MB at those rates.
+
+### Joining
+
+`gateway-join` with `workers=4000 gateways=3 new_gateways=3 files=1000000` passed in one run on twelve cores and one disk. Each new gateway got 1.07 GB from the gateway of its zone in one transfer of 12 s,
+verified it in 3 s, and was ready after 18 s and six kills. The p99 was 64 ms in the worst class. It was about 20 ms once the three receivers had stopped writing to the shared disk.
+
+A transfer is limited to 256 MiB/s, and slows down when it builds a queue. We kept that rate, because the gateway afterwards applies all entries that it has spooled, so a slower transfer costs its time twice.
 
 ## What the simulation found
 

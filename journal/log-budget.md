@@ -91,11 +91,23 @@ The first four rows precede the last changes of the rule for a late log, except 
 | The applier spreads its writes over the duration of the previous flush, and does not stop at a full buffer | The bystanders' p99 in `large-writes` was 435 ms against 311, in one run each |
 | The applied index of a majority returns the budget | Not built. Two stalled appliers of three would stop all writes. Credit still follows the majority |
 
+## Credit on contended machines
+
+At ten times the rates on machines that lost up to 1.6 cores to steal, the slowest 1% of the writes waited 1.2-1.4 s for credit, while the log needed 130 ms. By reading, three rules limited a cell that had capacity:
+
+| Rule | Now |
+|---|---|
+| The credit halved for each 40 ms by which a majority of the voters lagged, although those had no clients and the gateways had moved to faster parents | While most clients use gateways, the first 500 ms are free |
+| The gateways shared eight budgets, or about 300 ms of the log. A busy gateway needs 200 ms for its own apply, and the overhead of a command doubles its size | They share one second |
+| A lagging gateway used 8 KiB, although it causes only a tenth of the log | Gateways report whether they are 300 ms late. The log slows only while most clients are on such gateways |
+
+Returning the credit at the commit was not built, because a gateway would have to decode the entries twice. Nor does the gateways' apply return the budget: its reports take 100 ms for each level, and 2 MiB in that time are less than the load.
+
+The simulator reproduced only a part of the wait. With `LogOverload/contended/tree`, three seeds had a p99 of 374-428 ms before, 333-350 ms after, and 304-345 ms without any flow control.
+
 ## What remains
 
-The budget sees the primary's link, the disks and the appliers, but not the links of the tree. With 24 gateways on links of 100 Mbit/s, *large* still collapses, to 400 kB/s with
-sessions in jeopardy. The parents' links fill, their statuses are lost, and the children leave the relays for a few backups and upload their writes again.
-With eight gateways, about 1,100 transactions failed at once or timed out, and at least one writer completed none.
+With eight gateways, about 1,100 transactions of *large* failed at once or timed out, and at least one writer completed none. [Another entry](choosing-a-parent.md#full-links) has the runs with 24.
 Eight learners reach half of their limit in *small*, and their latency had not recovered after 2 s.
 
 ## Hedges of large writes
@@ -112,3 +124,6 @@ and twelve cores of a busy machine:
 
 The drill still misses its 50 ms. The generator's own lag was 61-64 ms at p99, and the slowest 1% of the locks spent 124 of 277 and 299 of 348 ms in the client.
 The rest was the quorum and, in one run, 125 ms of apply. Cleaning still runs inside the flush, and a refused write is uploaded again.
+
+A later run, with a generator lag of 113 ms, had 162 and 191 large writes a second and a p99 of 502 ms. The backups forwarded 43 MB/s for about as many completed bytes, so nothing is sent twice within the cell.
+The slowest 1% of the large writes spent 10 of 13.6 s in retries: 1,000 writers wait 6 s for their turn, and a gateway refuses a write after 5 s. A reservation before the upload would save those copies, but needs a new frame in every client.

@@ -1,0 +1,66 @@
+# A gateway reviews its parent
+
+**Problem.** In the [first version of the tree](gateway-tree.md), a gateway kept the first parent that answered, and left it only when that was silent or 30 ms late.
+On [separate machines](baseline-at-scale.md), one backup had five of ten gateways, one relay sent 75 MB/s, and gateways changed their parents thousands of times in a run.
+The one rule was too slow for a parent that is always 20 ms late, and too fast where every machine stalls for 30 ms.
+
+**Decision.** A failure still moves a child at once, but its timeouts grow while all candidates are slow. Every other change waits for a *review*, which
+each gateway runs about twice a second. [Architecture](../docs/architecture.md#the-tree) has the rules.
+
+## Balance
+
+| Option | Result |
+|---|---|
+| Each gateway computes its parent from its rank in the directory | Not built. Each new gateway shifts the ranks, and gateways that disagree about one slow parent all move |
+| The children of a failed parent choose the candidate with the fewest | Not built. All of them would choose the same one |
+| The parent names the one child that may leave | Not built. That child may have no other candidate in its zone, and would block the others |
+| **A status has the number of children, and reviews are at random times** | Children leave one at a time, and see the result of the previous move |
+
+A child of a voter now contacts all backups, and not only one more. That costs it 200 more statuses a second.
+
+Balance alone would give a restarted voter children, and each failover would then move some. A former primary therefore gets none for 10 s. Distance
+precedes that rule. If the only voter of a zone is one of the two that alternate, its relays return to it, and another voter takes its turns.
+
+In the simulator, ten gateways had 1, 2, 3 and 4 children for each backup before, and have 2, 2, 3 and 3 now. After two kills they have 3, 3 and 4, and
+later kills move none. With 24 gateways in three zones, one relay had six children and another none. Each now has three.
+
+## Slow parents
+
+A child measures how much later than the first contact each candidate reports an index. That needs no message, and includes the candidate's link, loop and applier.
+These versions failed in the simulator:
+
+| Version | Failure |
+|---|---|
+| Sample the delay whenever a candidate is behind | An idle child wakes only for heartbeats, so it saw 0, 10 or 20 ms. It now also samples when the candidate catches up |
+| A mean with a time constant of 2 s | A link with 20 ms kept its children for over 5 s. The constant is now 1 s |
+| One sample of up to 200 ms | One stall marked a candidate as slow for 10 s. A sample now counts as at most twice the mean plus 40 ms |
+| Twice as slow, at any moment | When all members stalled half of the time, 2 to 4 of 14 gateways moved in 6 s. A contact's stall is known only to within a heartbeat, so the ratio now allows for that and must last 1.4 s |
+| The least of the last eight round trips as the distance | A queue of one second made a parent in the zone remote, and the balance undid each move: 276 changes in 20 s. The samples now cover 80 s |
+
+Relays are compared only with relays. They are a hop behind the voters and serve clients, so any comparison with a voter would flatten the tree.
+
+**The limit.** A parent that is less than about 15 ms slower, or whose stalls are below 20 ms, can keep its children. A load without writes gives few samples.
+
+## Full links
+
+Sixteen writers of 1 MB transactions through 24 gateways on links of 100 Mbit/s collapsed. We had blamed the [budget](log-budget.md), which did not see the tree.
+In a balanced tree, however, the primary's link is still the narrowest: it sends each entry four times, and a relay three times. The changes of parent caused the collapse.
+The limit is 3,125 kB/s. The rows add up, and each has three to six seeds.
+
+```sh
+go test ./internal/testing/sim -run xxx -bench LogOverload/transactions/relays -benchtime 1x -sim.first 1
+```
+
+| Step | kB/s | Changes of parent |
+|---|---|---|
+| Reviews | 150-300; one seed overflowed a queue | 630-690 |
+| Timeouts grow with the time that an entry takes to arrive | 250-700 | 320-380 |
+| A queue is no distance | 550-2,450 | 120-290 |
+| No large write while most clients are on late gateways | 1,500-2,000 | 150-160 |
+| No move to a parent whose children wait as long for their entries | 1,400-2,600 | 70-230 |
+| The backlogged connections of a member share 50 ms of its link's queue | 2,300-2,600 | 70-100 |
+
+Before the last step, each of the primary's four connections could queue 25 ms, which is all that the simulated link holds. One of 18 seeds with six gateways then had an election, and none of them has one now.
+The mean of their slowest releases fell from 1.7 to 1.3 s.
+
+A change of parent still uploads the unanswered large writes again, although a parent that was left in a review has forwarded them. Keeping them would need the route epoch of the former parent too.
