@@ -17,6 +17,8 @@ one core each, and rotated. An interval of exactly 2 ms misleads the profiler, w
 
 The process also serves the gateway's reads and decodes the benchmark's input. The sums of the result are from one profile of each row.
 
+At the reference rates a voter's process fell from 0.24 to 0.23 cores in three pairs. Its buffer now fills later, so the replay after the benchmark's crash took 130-138 instead of 39-72 ms.
+
 ## The limit
 
 A small C program slept for 1.5 ms and then read 400 random bytes, as an applier does between two entries:
