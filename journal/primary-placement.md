@@ -46,6 +46,8 @@ The drill `regions` with 600 workers had a p99 of 609 ms under kills, most of it
 - With all links equally lossy, the least of eight samples is noisy too, and moved the primary in one of 40 seeds. The gain must now show in the latency as well.
 - An election waits 5 ms and half a round trip for absent voters. Skipping that wait for a distant one should have saved 15 ms across regions. It did for a paused primary (177 to 166 ms), but the p99 under kills
   rose from 88 to 249 ms. We did not find out why, and kept the wait.
+- On separate machines, a voter that lost 2.6 of 8 cores to steal won 5 of 20 elections. Twice it transferred the role (18 against 8 ms, and 24 against 8), seemed fast enough as an idle backup, and won again.
+  Such a transfer now marks its sender as slow for a minute, and the estimate breaks the tie between voters without clients.
 - A primary that stalls for 150 ms of every 467 ms now transfers its role. The tests that such stalls cause no election give it the highest priority.
 
 ## Checksums

@@ -24,6 +24,7 @@ func (n *Node) getOwnLoad() electorate.Load {
 	return electorate.Load{
 		StateFaultCount: n.election.stateFaultCount, IsLagging: n.IsLagging(), Priority: n.options.PrimaryPriority,
 		FasterVoterCount: n.location.survey.FasterVoterCount, ConnectionCount: n.election.connectionCount,
+		Latency: n.location.survey.GetSteadyLatency(),
 	}
 }
 

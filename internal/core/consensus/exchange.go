@@ -65,6 +65,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		Electing: n.isElecting(), DiskTrust: n.rejoin.GetDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, StateFaultCount: n.election.stateFaultCount,
 		PrimaryPriority: n.options.PrimaryPriority, FasterVoterCount: n.location.survey.FasterVoterCount,
+		LatencyNs:      int64(n.location.survey.GetSteadyLatency()),
 		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: true,
 		ReceiverIncarnation: n.incarnations.FindLatest(receiver.RaftID), SupportedStateFormat: wire.StateFormatVersion,
 		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember,

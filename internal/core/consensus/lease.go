@@ -125,6 +125,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *peerwire.Heartbeat) {
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
 		PeakGapNs: int64(n.detector.GetExpectedGap()), StateFaultCount: n.election.stateFaultCount,
 		PrimaryPriority: n.options.PrimaryPriority, FasterVoterCount: n.location.survey.FasterVoterCount,
+		LatencyNs: int64(n.location.survey.GetSteadyLatency()),
 	}})
 }
 

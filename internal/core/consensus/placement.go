@@ -14,6 +14,9 @@ const (
 	transferDelayTimeouts = 30
 	// After idleProbeFactor probe intervals without a request, the interval grows by that factor.
 	idleProbeFactor = 8
+	// slownessRetention is how long a voter counts as slow after a transfer to a much faster one. A machine that is
+	// short of CPU can seem fast as an idle backup.
+	slownessRetention = time.Minute
 	// stablePrimaryTime precedes a transfer to a voter that is nearer but not much faster. That voter has the clients,
 	// which repeated failures of the primary would disconnect each time.
 	stablePrimaryTime = 5 * time.Second
@@ -34,6 +37,8 @@ type location struct {
 	// largeWriteTime.
 	hasDrained, hasLargeWrite  bool
 	largeWriteTime, reportedAt time.Duration
+	// slowUntil is slownessRetention after the latest transfer to a much faster voter.
+	slowUntil time.Duration
 	// floodEndsAt is a second after the latest ReportConnectionFlood.
 	floodEndsAt time.Duration
 }
@@ -90,6 +95,9 @@ func (n *Node) maybeSendProbes() {
 		LargeWriteTime: l.largeWriteTime, ConnectionCount: n.election.connectionCount,
 	})
 	l.writeLatency, l.largeWriteTime, l.stalledTime = 0, 0, stalledTime
+	if n.now < l.slowUntil {
+		l.survey.FasterVoterCount = max(l.survey.FasterVoterCount, 1)
+	}
 	for _, voter := range peers {
 		n.send(n.directory.GetPeer(voter.Name), &peerwire.PeerMessage{LinkProbe: l.survey.NewProbe(voter.Link, n.now)})
 	}
@@ -125,6 +133,9 @@ func (n *Node) maybeTransferToBetterVoter() {
 	}
 	n.options.Logger.Info("transferring the primary role", "cause", cause, "successor", successor.Name,
 		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency)
+	if successor.State.link.GetEstimate().IsMuchFasterThan(n.location.survey.Estimate) {
+		n.location.slowUntil = n.now + slownessRetention
+	}
 	hysteresis.RecordTransfer()
 	l.isPlacementTransfer = true
 	n.StartTransfer(successorID)

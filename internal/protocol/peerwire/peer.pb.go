@@ -2083,6 +2083,7 @@ type HeartbeatReply struct {
 	StateFaultCount  uint32 `protobuf:"varint,120,opt,name=state_fault_count,json=stateFaultCount,proto3" json:"state_fault_count,omitempty"`
 	PrimaryPriority  int32  `protobuf:"zigzag32,121,opt,name=primary_priority,json=primaryPriority,proto3" json:"primary_priority,omitempty"`
 	FasterVoterCount uint32 `protobuf:"varint,122,opt,name=faster_voter_count,json=fasterVoterCount,proto3" json:"faster_voter_count,omitempty"`
+	LatencyNs        int64  `protobuf:"varint,123,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"`
 	// The longest recent gap between heartbeats that the sender has seen.
 	PeakGapNs    int64  `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -2189,6 +2190,13 @@ func (x *HeartbeatReply) GetPrimaryPriority() int32 {
 func (x *HeartbeatReply) GetFasterVoterCount() uint32 {
 	if x != nil {
 		return x.FasterVoterCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetLatencyNs() int64 {
+	if x != nil {
+		return x.LatencyNs
 	}
 	return 0
 }
@@ -2493,7 +2501,7 @@ type PeerStatus struct {
 	DiskTrust DiskTrust `protobuf:"varint,30,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
-	// The electable replicas campaign in the order of the next five fields.
+	// The electable replicas campaign in the order of the next six fields.
 	// The times that the sender has resigned over its checksum since a majority last had it, and 1 for a damaged state.
 	StateFaultCount uint32 `protobuf:"varint,120,opt,name=state_fault_count,json=stateFaultCount,proto3" json:"state_fault_count,omitempty"`
 	// The sender's state is far behind its log.
@@ -2504,6 +2512,8 @@ type PeerStatus struct {
 	FasterVoterCount uint32 `protobuf:"varint,122,opt,name=faster_voter_count,json=fasterVoterCount,proto3" json:"faster_voter_count,omitempty"`
 	// The client connections of the sender and of its children.
 	ConnectionCount uint32 `protobuf:"varint,20,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// As in LinkProbe.
+	LatencyNs int64 `protobuf:"varint,123,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"`
 	// The mean duration of the sender's log writes.
 	WriteLatencyNs int64 `protobuf:"varint,81,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
 	// A cold start does not wait for the sender's log.
@@ -2695,6 +2705,13 @@ func (x *PeerStatus) GetFasterVoterCount() uint32 {
 func (x *PeerStatus) GetConnectionCount() uint32 {
 	if x != nil {
 		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetLatencyNs() int64 {
+	if x != nil {
+		return x.LatencyNs
 	}
 	return 0
 }
@@ -3986,7 +4003,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xd4\x05\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xf3\x05\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -3996,7 +4013,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12*\n" +
 	"\x11state_fault_count\x18x \x01(\rR\x0fstateFaultCount\x12)\n" +
 	"\x10primary_priority\x18y \x01(\x11R\x0fprimaryPriority\x12,\n" +
-	"\x12faster_voter_count\x18z \x01(\rR\x10fasterVoterCount\x12\x1e\n" +
+	"\x12faster_voter_count\x18z \x01(\rR\x10fasterVoterCount\x12\x1d\n" +
+	"\n" +
+	"latency_ns\x18{ \x01(\x03R\tlatencyNs\x12\x1e\n" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12#\n" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
@@ -4023,7 +4042,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd1\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xf0\n" +
 	"\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
@@ -4049,7 +4068,9 @@ const file_peer_proto_rawDesc = "" +
 	"\alagging\x18\x12 \x01(\bR\alagging\x12)\n" +
 	"\x10primary_priority\x18y \x01(\x11R\x0fprimaryPriority\x12,\n" +
 	"\x12faster_voter_count\x18z \x01(\rR\x10fasterVoterCount\x12)\n" +
-	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12(\n" +
+	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12\x1d\n" +
+	"\n" +
+	"latency_ns\x18{ \x01(\x03R\tlatencyNs\x12(\n" +
 	"\x10write_latency_ns\x18Q \x01(\x03R\x0ewriteLatencyNs\x12!\n" +
 	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12\x1b\n" +
 	"\toutage_ns\x18\x1f \x01(\x03R\boutageNs\x12'\n" +

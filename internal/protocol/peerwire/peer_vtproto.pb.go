@@ -1787,6 +1787,13 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.FasterVoterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FasterVoterCount))
 		i--
@@ -2118,6 +2125,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.FasterVoterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FasterVoterCount))
@@ -4016,6 +4030,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	if m.FasterVoterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FasterVoterCount))
 	}
+	if m.LatencyNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatencyNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4201,6 +4218,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.FasterVoterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FasterVoterCount))
+	}
+	if m.LatencyNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatencyNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9267,6 +9287,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNs", wireType)
+			}
+			m.LatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10440,6 +10479,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FasterVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNs", wireType)
+			}
+			m.LatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17393,6 +17451,25 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNs", wireType)
+			}
+			m.LatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18574,6 +18651,25 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FasterVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNs", wireType)
+			}
+			m.LatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

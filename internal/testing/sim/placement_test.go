@@ -306,3 +306,21 @@ func TestVoterWithTheLastTruncatedEntryNeedsNoSnapshot(t *testing.T) {
 		})
 	})
 }
+
+// A machine can seem fast while it has little work.
+func TestVoterThatWasASlowPrimaryLosesTheNextElection(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		for _, h := range hosts[1:] {
+			h.extraConnectionCount = 100
+		}
+		stopWrites, repair := s.startWrites(hosts[4]), slownessByName["half of the CPU"](s, hosts[0])
+		s.stopAtNextTransition(stateBecamePrimary)
+		repair()
+		s.runFor(killInterval)
+		stopWrites()
+		s.runFor(100 * time.Millisecond)
+		s.findPrimary().kill()
+		s.stopAtNextTransition(stateBecamePrimary)
+		s.requireTrue(!hosts[0].isPrimary(), "another voter has won")
+	})
+}

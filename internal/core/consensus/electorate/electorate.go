@@ -54,6 +54,8 @@ type Load struct {
 	FasterVoterCount uint32
 	// Clients leave the gateway of a primary, and moving them costs more than the election itself.
 	ConnectionCount uint32
+	// Latency decides among the voters without clients, as in a cell with gateways.
+	Latency time.Duration
 }
 
 // LoadReport is a peerwire.PeerStatus or a peerwire.HeartbeatReply.
@@ -63,6 +65,7 @@ type LoadReport interface {
 	GetPrimaryPriority() int32
 	GetFasterVoterCount() uint32
 	GetConnectionCount() uint32
+	GetLatencyNs() int64
 }
 
 // NewLoad returns the load of the sender of report.
@@ -70,7 +73,7 @@ func NewLoad(report LoadReport) Load {
 	return Load{
 		StateFaultCount: report.GetStateFaultCount(), IsLagging: report.GetLagging(),
 		Priority: report.GetPrimaryPriority(), FasterVoterCount: report.GetFasterVoterCount(),
-		ConnectionCount: report.GetConnectionCount(),
+		ConnectionCount: report.GetConnectionCount(), Latency: time.Duration(report.GetLatencyNs()),
 	}
 }
 
@@ -81,7 +84,7 @@ func (l Load) Compare(other Load) int {
 		return cmp.Compare(l.StateFaultCount, other.StateFaultCount)
 	case l.IsLagging == other.IsLagging:
 		return cmp.Or(cmp.Compare(other.Priority, l.Priority), cmp.Compare(l.FasterVoterCount, other.FasterVoterCount),
-			cmp.Compare(l.ConnectionCount, other.ConnectionCount))
+			cmp.Compare(l.ConnectionCount, other.ConnectionCount), cmp.Compare(l.Latency, other.Latency))
 	case l.IsLagging:
 		return 1
 	default:

@@ -9,12 +9,16 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 )
 
-func TestElectableCandidatesRankByLagThenConnectionsThenRaftID(t *testing.T) {
+func TestElectableCandidatesRankByLoadThenRaftID(t *testing.T) {
 	ranked := Set{
 		{RaftID: 3, Last: logposition.Position{Term: 2, Index: 20}},
 		{RaftID: 2, Last: logposition.Position{Term: 2, Index: 20}},
+		{RaftID: 7, Last: logposition.Position{Term: 2, Index: 20}, Load: Load{Latency: 1}},
 		{RaftID: 4, Last: logposition.Position{Term: 2, Index: 20}, Load: Load{ConnectionCount: 1}},
+		{RaftID: 8, Last: logposition.Position{Term: 2, Index: 20}, Load: Load{FasterVoterCount: 1}},
+		{RaftID: 9, Last: logposition.Position{Term: 2, Index: 20}, Load: Load{Priority: -1}},
 		{RaftID: 1, Last: logposition.Position{Term: 3, Index: 10}, Load: Load{IsLagging: true}},
+		{RaftID: 10, Last: logposition.Position{Term: 3, Index: 10}, Load: Load{StateFaultCount: 1}},
 		{RaftID: 5, Last: logposition.Position{Term: 2, Index: 19}},
 	}
 	electors := append(Set{{RaftID: 6, Last: logposition.Position{Term: 9, Index: 99}, DeclinesCandidacy: true}},

@@ -187,15 +187,21 @@ func (s *Survey) updateDistances(peers, current []Peer) {
 	}
 }
 
+// GetSteadyLatency returns the higher of Estimate.Latency and its mean, or 0 if that is unknown. Among equally slow
+// voters, one is usually fast for a moment.
+func (s *Survey) GetSteadyLatency() time.Duration {
+	if s.Estimate.Latency == 0 {
+		return 0
+	}
+	return max(s.Estimate.Latency, s.meanLatency)
+}
+
 // NewProbe returns the next probe for the peer of link.
 func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
 	probe := &peerwire.LinkProbe{
 		SentAtNs: int64(now), Zone: s.Zone, ConnectionCount: s.connectionCount,
 		WriteLatencyNs: int64(s.writeLatency.GetHigh()),
-		PathLatencyNs:  int64(s.Estimate.PathLatency),
-	}
-	if s.Estimate.Latency > 0 { // Among equally slow voters, one is usually fast for a moment.
-		probe.LatencyNs = int64(max(s.Estimate.Latency, s.meanLatency))
+		LatencyNs:      int64(s.GetSteadyLatency()), PathLatencyNs: int64(s.Estimate.PathLatency),
 	}
 	if link.unechoedSentAt != 0 {
 		probe.EchoSentAtNs, probe.EchoDelayNs = link.unechoedSentAt, int64(now-link.unechoedReceivedAt)
