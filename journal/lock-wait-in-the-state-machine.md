@@ -23,6 +23,7 @@ without a key that a partition had delayed took a free lock after its repeat ([h
 | `slab.TimerHeap` for the deadlines | It keeps a timer until it is due, so 1,000 granted waits a second with `wait_ms` of 24 hours would keep 86 million |
 
 **Limits.** A copy that is delayed before it reaches any replica has the bytes and the arrival time of a new request. No server can refuse it without a key.
+The same held for a copy in the socket of a paused replica, in 10 of 12 tries while its connection stayed open, and in none of 12 after a close. history-1 therefore remains a known issue.
 Until a cell has adopted format 6, waits have no deadline in the state, and a keyed copy that follows a timeout or a disconnect gets `cancelled`.
 
 **Cost.** An HTTP acquire without an ID does two more lookups and one or two more writes in apply. Numbered acquires, which the libraries use, do none.

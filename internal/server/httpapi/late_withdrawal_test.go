@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -161,6 +162,15 @@ func TestDelayedCopyOfAnAcquireWithoutKeyAcquiresNothing(t *testing.T) {
 		resume().requireError(http.StatusServiceUnavailable, "unavailable")
 		require.Empty(t, lock.getLock("/l").Holders)
 	}
+}
+
+func TestCopyOfAnAcquireWithoutKeyThatAProxyHoldsAcquiresNothing(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.release()
+	lock.releaseLock("/l", lock.waiterID, lock.acquireLock("/l", lock.waiterID))
+	// The proxy delivers the first copy only after its repeat.
+	lock.send("POST /v1/locks/l", formatAcquire(lock.waiterID, longWaitMs))
+	knownissue.ExpectFailure(t, "history-1", len(lock.getLock("/l").Holders) == 0)
 }
 
 func TestDelayedAcquireWithoutKeyDoesNotFollowTheLeavingOfTheQueue(t *testing.T) {
