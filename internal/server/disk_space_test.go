@@ -12,7 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
@@ -65,11 +65,11 @@ func TestGrantsToWaitersCauseAMeasurementOfLowSpace(t *testing.T) {
 
 // A short entry grants many shards, so the planner must not outrun the measurements of a disk whose space is low.
 func TestPlannerPausesAfterEachFullCommandWhileSpaceIsLow(t *testing.T) {
-	const shardCount, totalBytes = 3 * wire.MaxAssignmentsPerCommand, 1 << 30
+	const shardCount, totalBytes = 3 * planner.MaxAssignmentsPerPlan, 1 << 30
 	for _, test := range []struct {
 		freeBytes          uint64
 		expectedOwnedCount int
-	}{{totalBytes, shardCount}, {totalBytes / 3, wire.MaxAssignmentsPerCommand}} {
+	}{{totalBytes, shardCount}, {totalBytes / 3, planner.MaxAssignmentsPerPlan}} {
 		t.Run(fmt.Sprint(test.freeBytes, " free bytes"), func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				var freeBytes atomic.Uint64

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -95,7 +96,7 @@ func BenchmarkLargeGroup(b *testing.B) {
 // startLargeRound returns a fleet whose planner has made the first of three commands of one round.
 func startLargeRound(t *testing.T) (f *fleet, workers []*worker, first *wire.Request) {
 	t.Helper()
-	const count = 3 * wire.MaxAssignmentsPerCommand
+	const count = 3 * planner.MaxAssignmentsPerPlan
 	f = newFleet(t, fmt.Sprint("start_delay_ms:0 shard_count:", count))
 	for index := range count {
 		workers = append(workers, f.join(fmt.Sprintf(`name:"w%d" labels:"zone=%d"`, index, index%3)))
@@ -165,7 +166,7 @@ func TestRoundOfSeveralCommandsGroupsTheShardsOfAWorker(t *testing.T) {
 	for _, assignment := range f.planner.Plan(f.machine)[0].GetAssignShards().Assignments {
 		shardCounts[assignment.SessionId]++
 	}
-	require.Len(t, shardCounts, wire.MaxAssignmentsPerCommand/shardsPerWorker)
+	require.Len(t, shardCounts, planner.MaxAssignmentsPerPlan/shardsPerWorker)
 }
 
 // A large group that does not change is planned rarely, which must not delay the preparations after a crash.
@@ -222,7 +223,7 @@ func TestMassCrashGivesEachReceiverTheShardsOfFewOwners(t *testing.T) {
 	require.Equal(t, len(ownerBySequencer), f.takeGrantCount())
 }
 
-func TestRoundRevokesOneCommandOfPreparedShardsByOwner(t *testing.T) {
+func TestRoundRevokesALimitedNumberOfPreparedShardsByOwner(t *testing.T) {
 	const workerCount, shardsPerWorker = 512, 8
 	f := newFleet(t, fmt.Sprint("max_concurrent_moves:100000 shard_count:", workerCount*shardsPerWorker))
 	for index := range workerCount {
@@ -233,10 +234,11 @@ func TestRoundRevokesOneCommandOfPreparedShardsByOwner(t *testing.T) {
 	for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
 		require.Nil(t, f.submit(requests[0]).Error)
 	}
-	require.EqualValues(t, 2*wire.MaxAssignmentsPerCommand, f.getInfo().PreparingCount)
+	require.EqualValues(t, workerCount/2*shardsPerWorker, f.getInfo().PreparingCount)
 	for _, w := range f.workers {
 		f.sendReports(w)
 	}
+	require.Nil(t, f.submit(f.planner.Plan(f.machine)[0]).Error)
 	require.Nil(t, f.submit(f.planner.Plan(f.machine)[0]).Error)
 	revokedOwnerCount := 0
 	for _, w := range f.workers {
@@ -244,5 +246,5 @@ func TestRoundRevokesOneCommandOfPreparedShardsByOwner(t *testing.T) {
 			revokedOwnerCount++
 		}
 	}
-	require.Equal(t, wire.MaxAssignmentsPerCommand/shardsPerWorker, revokedOwnerCount)
+	require.Equal(t, 2*planner.MaxAssignmentsPerPlan/shardsPerWorker, revokedOwnerCount)
 }

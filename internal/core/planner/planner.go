@@ -14,6 +14,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// MaxAssignmentsPerPlan limits the commands of one call of Plan, for which other requests wait. Twice as many made a
+// first assignment no faster, and their p99 half as long again.
+const MaxAssignmentsPerPlan = wire.MaxAssignmentsPerCommand / 2
+
 const (
 	// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
 	// delays may have passed, or its last command was lost or refused.
@@ -36,7 +40,7 @@ type Planner struct {
 	sentEpochs map[string]uint64
 }
 
-// Plan returns AssignShards requests with at most wire.MaxAssignmentsPerCommand assignments in all. The caller proposes
+// Plan returns AssignShards requests with at most MaxAssignmentsPerPlan assignments in all. The caller proposes
 // them and calls Plan again once they are answered or applied, after a pause unless HasBacklog is true.
 //
 // The first call for a machine reads every shard. A later call continues a round, or takes time in proportion to the
@@ -44,7 +48,7 @@ type Planner struct {
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
 	clear(p.sentEpochs)
-	position, budget := machine.Position(), wire.MaxAssignmentsPerCommand
+	position, budget := machine.Position(), MaxAssignmentsPerPlan
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]

@@ -300,24 +300,25 @@ func TestSuccessorCanLeaveWhileThePinnedOwnerIsStuck(t *testing.T) {
 	require.EqualValues(t, 1, f.getInfo().WorkerCount)
 }
 
-// The planner has one command in flight, so the number of commands determines how long new shards are unowned.
+// Each command waits until the previous one is applied, so their number determines how long new shards are unowned.
 func TestResizeTakesFewCommandsAndFewReleases(t *testing.T) {
+	const commandCount = 3000/planner.MaxAssignmentsPerPlan + 1
 	f := newFleet(t, "shard_count:100")
 	workers := f.start(100)
 	f.changeGroup("CONFIGURE settings{shard_count:3100}")
-	for range 3 {
+	for range commandCount {
 		f.submit(f.planner.Plan(f.machine)[0])
 	}
 	f.requireBalance(workers...)
 
 	f.changeGroup("CONFIGURE settings{shard_count:100}")
 	entryCount := len(f.log)
-	for range 3 {
+	for range commandCount {
 		f.submit(f.planner.Plan(f.machine)[0])
 		f.releaseRevokedShards()
 	}
 	f.requireBalance(workers...)
-	require.Less(t, len(f.log)-entryCount, len(workers)+10, "expected about one release for each worker")
+	require.Less(t, len(f.log)-entryCount, len(workers)+3*commandCount, "expected about one release for each worker")
 }
 
 // The shards of one worker are scattered, so a view that read their neighbors too would fall behind a deployment.

@@ -62,17 +62,19 @@ type preparedShard struct {
 	index   uint32
 }
 
-// revokePrepared makes one command of revocations, and leaves the other shards to later rounds. A revoked shard is
-// unserved until its release has been applied, so more would only wait in the cell's queues. It proceeds by owner, so
-// that one request can release all the shards of each.
+// maxRevocationsPerRound leaves further prepared shards to later rounds. A revoked shard is unserved until its release
+// has been applied, so more would only wait in the cell's queues.
+const maxRevocationsPerRound = 1024
+
+// revokePrepared proceeds by owner, so that one request can release all the shards of each.
 func (r *round) revokePrepared(prepared []preparedShard) {
-	if len(prepared) > wire.MaxAssignmentsPerCommand {
+	if len(prepared) > maxRevocationsPerRound {
 		slices.SortFunc(prepared, func(a, b preparedShard) int {
 			return cmp.Or(cmp.Compare(a.ownerID, b.ownerID), cmp.Compare(a.index, b.index))
 		})
 	}
 	for position, s := range prepared {
-		if position < wire.MaxAssignmentsPerCommand && r.budget > 0 {
+		if position < maxRevocationsPerRound && r.budget > 0 {
 			r.addAssignment(&wire.ShardAssignment{
 				Index: s.index, SessionId: r.getShard(s.index).Successor, Action: wire.ShardAssignment_REVOKE,
 			})
@@ -151,6 +153,6 @@ func (r *round) prepareForCrashes() {
 
 // canExtendRun reports whether the receiver of the previous assignment may also get s.
 func (r *round) canExtendRun(receiver *worker, s *shard) bool {
-	return len(r.assignments) >= wire.MaxAssignmentsPerCommand && receiver.load+s.getCost() <= receiver.share &&
+	return len(r.assignments) >= MaxAssignmentsPerPlan && receiver.load+s.getCost() <= receiver.share &&
 		receiver.capacity > 0 && r.claimBudget > 0
 }

@@ -48,7 +48,7 @@ func planRound(g *group, minBudget int) []*wire.ShardAssignment {
 // groupByReceiver puts the assignments of each worker into one command, if they need several commands in all. The
 // workers keep the order of their first assignments, so adjacent ones get adjacent shards, which share cache lines.
 func groupByReceiver(assignments []*wire.ShardAssignment) {
-	if len(assignments) <= wire.MaxAssignmentsPerCommand {
+	if len(assignments) <= MaxAssignmentsPerPlan {
 		return
 	}
 	// This is a counting sort, whose key is the position of a receiver's first assignment.
@@ -77,7 +77,9 @@ func newRound(g *group, minBudget int) *round {
 		flaggedIndexes: g.flagged.listIndexes(), irregularIndexes: g.irregular.listIndexes(),
 		moveBudget: int(g.GetMoveLimit()), claimBudget: g.FreeClaimCount,
 	}
-	r.budget = max(minBudget, assignmentsPerWorker*len(r.workers)+len(r.flaggedIndexes))
+	// A backlog fills the last command too, so the next round follows without a pause.
+	furtherCommandCount := (assignmentsPerWorker*len(r.workers) + len(r.flaggedIndexes)) / MaxAssignmentsPerPlan
+	r.budget = minBudget + furtherCommandCount*MaxAssignmentsPerPlan
 	r.initializeWorkers()
 	for _, index := range r.flaggedIndexes {
 		s := g.getShard(index)

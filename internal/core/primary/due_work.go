@@ -14,7 +14,7 @@ const (
 	// would otherwise wait behind a growing backlog.
 	maxBackupWait = 10 * time.Millisecond
 	// targetSliceDuration is how long the primary may need to apply an enlarged slice, for which other requests wait.
-	targetSliceDuration = 10 * time.Millisecond
+	targetSliceDuration = 6 * time.Millisecond
 )
 
 // slicePacer decides which entries perform a slice of the state machine's due work. Entries can commit
