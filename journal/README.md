@@ -129,7 +129,10 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [shard-groups](shard-groups.md): The cell assigns the shards.
 - [served-shards](served-shards.md): Workers prepare for shards, and failures are blamed on a worker or a shard.
 - [shard-handover](shard-handover.md): Why planned moves left shards unowned.
-- [planner-rounds](planner-rounds.md): One round of the planner makes many commands.
+- [planner-rounds](planner-rounds.md): One round of the planner makes many commands. **Partly superseded** by [million-shards](million-shards.md).
+- [million-shards](million-shards.md): Where the time of a group of a million shards goes on a real cell.
+- [mass-expiry](mass-expiry.md): The primary sizes the slices of a backlog of expiries, and awaited locks go first.
+- [failure-schedules](failure-schedules.md): Random schedules of faults compare failure policies.
 - [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 
