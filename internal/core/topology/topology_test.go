@@ -153,7 +153,7 @@ func TestSubscriberReturnsToItsZoneAfterARecovery(t *testing.T) {
 	f.run(recoveryTime / 2)
 	require.Equal(t, "c", f.parent.Name)
 	f.run(recoveryTime + reviewInterval)
-	require.NotEqual(t, "c", f.parent.Name)
+	require.Contains(t, []string{"a", "b"}, f.parent.Name)
 }
 
 func TestSlowBackupsMoveNoChildToThePrimaryAndCauseFewChanges(t *testing.T) {
