@@ -41,6 +41,16 @@ Relays are compared only with relays. They are a hop behind the voters and serve
 
 **The limit.** A parent that is less than about 15 ms slower, or whose stalls are below 20 ms, can keep its children. A load without writes gives few samples.
 
+## The cost of a change
+
+With 100,000 workers and 24 gateways on machines with much steal, gateways still changed their parents two to four times a second in all, about half of them after a stall of over 30 ms.
+Fewer changes would leave the clients behind those stalls, so a change became cheaper instead. These have simulator scenarios, and no measurement on such machines yet.
+
+- A change of the route discarded the pending reads' indexes, even those that had arrived, at a relay and at all its children. They now keep them, and ask again only for the missing ones.
+  A backup keeps its children's requests through a failover, so that also saves the way down and up the tree after each election.
+- A child dropped the entries that its former parent had already sent, and waited a round trip for the same ones.
+- A child took confirmed checksums only from its parent. Any contact's now publish a write, so a stall of the parent's applier delays only the reads.
+
 ## Full links
 
 Sixteen writers of 1 MB transactions through 24 gateways on links of 100 Mbit/s collapsed. We had blamed the [budget](log-budget.md), which did not see the tree.

@@ -77,3 +77,13 @@ func (r *Router) answerChildren(group readGroup) []*Call {
 		return true
 	})
 }
+
+// repeatReads follows a change of the route. A parent's answer is valid on any route, and a parent keeps its children's
+// requests through a failover. A subscriber therefore asks again, and takes whichever answer arrives first.
+func (r *Router) repeatReads() {
+	if !r.view.IsSubscriber {
+		r.restartReads()
+		return
+	}
+	r.reader.sentAt, r.reader.minLatency = r.now-readRetryInterval, 0
+}

@@ -173,7 +173,7 @@ func (r *Router) SetView(view View) {
 	}
 	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
 		r.reader.confirmers = newConfirmerSet(r.name, view, r.target.Primary)
-		r.restartReads()
+		r.repeatReads()
 	} else if view.Distances != r.target.Distances {
 		r.reader.confirmers.sortCandidates(view.Distances)
 	}
@@ -193,6 +193,7 @@ func (r *Router) ReportReconnect(peer string) {
 // ResetState reports that the local state was replaced by one at appliedIndex, skipping results.
 func (r *Router) ResetState(appliedIndex uint64) {
 	r.forwarder.resetCount++
+	r.restartReads()
 	r.resendAll()
 	r.SetApplied(appliedIndex)
 }
@@ -217,7 +218,7 @@ func (r *Router) resendAll() {
 	for index := range laneCount {
 		r.forwarder.lanes[index].requeueSent()
 	}
-	r.restartReads()
+	r.repeatReads()
 }
 
 // Accepts reports whether message is for the Router rather than for the replica's core.

@@ -110,7 +110,8 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 		c.receiveReportedMembership(message.Status.Membership)
 	case message.MemberProbe != nil:
 		c.answerProbe(peer, message.MemberProbe)
-	case message.LogPage != nil && peer == c.parent.Name:
+	case message.LogPage != nil && (peer == c.parent.Name || c.parents.HasRouteOfParent(peer)):
+		// The pages that a former parent has sent bridge the round trip to the new one.
 		c.receivePage(message.LogPage)
 	}
 }

@@ -55,9 +55,14 @@ func (c *Core) selectParent() {
 }
 
 func (c *Core) receiveStatus(peer string, status *peerwire.ParentStatus) {
-	if c.parents.RecordStatus(peer, status, c.now) && peer == c.parent.Name && status.AcceptsChildren {
+	isLatest := c.parents.RecordStatus(peer, status, c.now)
+	switch {
+	case !isLatest || !status.AcceptsChildren:
+	case peer == c.parent.Name:
 		c.parent.Status = status
 		c.followStatus(status)
+	case c.parents.HasRouteOfParent(peer) && status.Confirmed.GetIndex() <= c.log.Last().Index:
+		c.receiveConfirmedState(status.Confirmed) // The results need not wait for the parent's applier.
 	}
 }
 

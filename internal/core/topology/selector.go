@@ -351,3 +351,13 @@ func (s *Selector) VisitContacts(visit func(name string)) {
 		}
 	}
 }
+
+// HasRouteOfParent reports whether the latest status of the contact called name has the parent's primary and term.
+func (s *Selector) HasRouteOfParent(name string) bool {
+	c := s.find(name)
+	if c == nil || s.parent == nil || !c.status.GetAcceptsChildren() {
+		return false
+	}
+	own := s.parent.status
+	return c.status.Primary != "" && c.status.Primary == own.GetPrimary() && c.status.Term == own.GetTerm()
+}

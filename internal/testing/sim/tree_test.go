@@ -20,6 +20,8 @@ var treeScenarios = []flowScenario{
 	{"crashed parent", runParentFault((*host).kill, 10*time.Millisecond), nil},
 	{"silent parent", runParentFault((*host).cutPower, 60*time.Millisecond), nil},
 	{"parent with a stalled applier", runParentFault(stallApplier, 60*time.Millisecond), nil},
+	{"confirmation by another candidate", runConfirmationByAnotherCandidate, nil},
+	{"change of parent during a request", runChangeOfParentDuringARequest, nil},
 	{"reconnection above the parent", runLossAboveTheParent, []defect.Name{defect.KeepRouteEpoch}},
 	{"balance during kills", runBalanceDuringKills, nil},
 	{"balance in zones", runBalanceInZones, nil},
@@ -104,6 +106,32 @@ func runParentFault(inject func(*host), maxLatency time.Duration) func(*simulati
 		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "no lease is extended")
 		s.checkRecovery()
 	}
+}
+
+func runConfirmationByAnotherCandidate(s *simulation) {
+	relay := s.startTree(newTreeSettings(3), 8).findParent()
+	stallApplier(relay.findParent())
+	write := s.sendOnce(relay, s.newPutRequest(filePaths[0]))
+	s.runFor(25 * time.Millisecond)
+	s.requireTrue(write.outcome == clientcore.Succeeded, "the write succeeds before the parent counts as late")
+}
+
+// The read index and the entry are still on their way when the gateway changes its parent, and the new one sends none.
+func runChangeOfParentDuringARequest(s *simulation) {
+	leaf := s.startTree(newTreeSettings(3), 8)
+	former := leaf.findParent()
+	isAnswer := func(message *peerwire.PeerMessage) bool {
+		return message.ReadIndexReply != nil || message.LogPage != nil
+	}
+	s.network.addRule(&linkRule{matches: func(from, to *host, message *peerwire.PeerMessage) bool {
+		return to == leaf && from != former && isAnswer(message)
+	}})
+	s.network.addRule(&linkRule{delay: 25 * time.Millisecond, matches: func(_, to *host, m *peerwire.PeerMessage) bool {
+		return to == leaf && isAnswer(m)
+	}})
+	s.schedule(nil, 5*time.Millisecond, func() { leaf.process.post(node.PeerDown{Peer: former.name}) })
+	s.requireWithin(45*time.Millisecond, s.measureWriteAndRead(leaf), "the latency")
+	s.requireTrue(leaf.findParent() != former, "the parent has changed")
 }
 
 // The leaf learns only from the route epoch that its command was lost two levels above it.
