@@ -127,6 +127,7 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 }
 
 func (p *process) resetTimer(wakeup time.Duration) {
+	wakeup = max(wakeup, 1) // 0 in p.wakeup means that no timer is set.
 	if wakeup == p.wakeup {
 		return
 	}
