@@ -130,12 +130,12 @@ func TestGatewaysThatDivergeEquallyDoNotConfirmEachOther(t *testing.T) {
 	requireScenario(t, func(s *simulation) {
 		leaf := s.startTree(newTreeSettings(3), 8)
 		relay := leaf.findParent()
-		// The relay applies the entry before it has a checksum from its parent, and so before it can notice.
-		release := s.holdMessages(
-			func(message *peerwire.PeerMessage) bool { return message.ParentStatus != nil },
-			nil,
-			relay,
-		)
+		// The relay and its children apply the entry before they have a checksum from any other member, and so before
+		// they can notice.
+		isHeld := func(from, to *host, m *peerwire.PeerMessage) bool {
+			return m.ParentStatus != nil && from != relay && (to == relay || to.findParent() == relay)
+		}
+		release := s.network.addRule(&linkRule{holdsMessages: true, matches: isHeld})
 		for _, h := range s.gateways { // An intact child would notice a wrong checksum before any client got an answer.
 			if h == relay || h.findParent() == relay {
 				h.divergeAtNextEntry()
