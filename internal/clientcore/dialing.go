@@ -302,6 +302,7 @@ func (p *Pool) hasSocketsAtVoterMajority() bool {
 	for _, e := range p.slots {
 		switch {
 		case e.isGatewayOnly || e.isUnlisted():
+		case e.connection != nil && e.connection.status.GetCellId() == 0: // It may never join the cell.
 		case e.connection != nil:
 			voterNames[cmp.Or(e.connection.status.GetName(), e.address)] = true
 		case e.isDialing && p.config.Host.IsAcknowledged(e.index) && p.isMemberAddress(e.address):
