@@ -42,3 +42,85 @@ We tried these on every other gateway within one run, because runs differ more t
 | Transparent huge pages for the whole heap | 5-15% less CPU on three of the four gateways with a steady load. The machines' default, `madvise`, leaves Go's heap without them |
 
 Three gateways that lost 1-2 cores to steal shed nearly all clients, and still needed all their CPU for the log. The other seven then carried 29,000 requests a second each.
+
+## The reference load from 240 machines
+
+The voters were the five of ten 4-core machines with the least steal before the runs. The floor's p99 on the median generator was 66 at the reference load, and 34 a minute later at 4/3 and at twice that load, so it followed the steal.
+
+| Version, in the order of the runs | Median; p99 | p99 of half; 90%; the last machine | Steal of the five voters, in cores | The slowest 1% of writes wait for |
+|---|---|---|---|---|
+| `4e33b899`: shedding and the new pacing, 200,000 files | 12; **73** | | 0.03-1.2 | The quorum, 46 of 111 |
+| `5e8db32b`: also the dial scheduler | 14; **96** | 70; 100; 506 | 0.1-1.2 | The quorum 53, the network 45 and the client 23, of 132 |
+| The same | 20; **536** | | 0.3-1.1, and 1.2-2.5 on three at a time | The quorum, 538 of 702 |
+| `65b3af6` | 31; 2,080 | | 0.1-1.4 | Pacing, 1,789 of 2,100 |
+
+All four runs passed their 20 kills. The generators' lag at p99 was 3 ms on half of the machines and 15-23 on 90%, because single ones lost half of their core. The limit is about 34-66 ms, which is the floor.
+
+| The run with 96 ms | User | Kernel | Steal | Idle | Threads waiting | MB/s | Disk busy |
+|---|---|---|---|---|---|---|---|
+| The three voters with clients | 0.5 | 1.4 | 0.2 | 1.9 | 0.4 | 6 | 8% |
+| The two that alternate as the primary | 0.3 | 0.7 | 0.3-1.2 | 1.8-2.8 | 0.2 | 2.6 | 8-17% |
+| Generators, 1 core | 0.04 | 0.09 | 0.10 | 0.80 | 0.05 | 0.1 | 0% |
+
+Its phases ended for half, 90% and all machines after 24.2, 25.3 and 25.6 s (preload), 2.7, 3.0 and 3.6 s (set-up), and 65.2, 65.4 and 65.8 s (load). The last machines were those with the most steal.
+
+In the run with 536 ms, one serving voter lost 2.5 cores and shed all its clients. Their standby connections were on the other two serving voters, so those carried half of the fleet each. When one of them lost 1.7 cores too,
+the p99 was 250-990 ms for four seconds. The two voters without clients were idle and healthy at that time, but shedding causes no dial.
+
+## The large fleet
+
+The group had five voters with 8 cores, 24 of 28 gateways with 4, and 54 generators with 4. All runs had 100,000 workers, 200,000 sessions and three zones, and **none lost a session or put one in jeopardy under kills.**
+Before, every run of that size had lost 38,000 or more. The generators' lag at p99 was 7-8 ms in the two runs with 20 kills. We did not run the floor on this group; on an earlier one it had 52.
+
+| Version | Files | Kills | Median; p99 | p99 of half; 90%; the last machine | Outage: median; maximum |
+|---|---|---|---|---|---|
+| `9595ab36` | 500,000 | 20 | 40; 293 | 255; 360; 387 | 19; 47 |
+| The same without relays | 200,000 | 10 | 34; 204 | | 33; 37 |
+| `9595ab36` | 200,000 | 10 | 33; 165 | | 25; 50 |
+| The same without relays | 200,000 | 10 | 23; 134 | | 22; 31 |
+| `7d346d75` | **10,000,000** | 20 | 46; **250** | 245; 255; 301 | 26; 52 |
+
+Without relays, all gateways are children of backups. That gained no more than the noise, and sent 124-182 MB/s between zones instead of 71, so the relays stay.
+
+| The full-size run (ms) | Total | Client | Pacing | Retry | Network | Queue | Failover | Quorum | Apply |
+|---|---|---|---|---|---|---|---|---|---|
+| Read: typical | 42 | 0.6 | 0 | 0 | 6.6 | 8.2 | 0.1 | 24 | 2.6 |
+| Slowest 1% | 366 | 1.5 | 0.6 | 60 | 38 | 59 | 11 | 59 | **137** |
+| Write: typical | 55 | 0.6 | 0 | 0 | 7.1 | 7.1 | 0.2 | 34 | 5.5 |
+| Slowest 1% | 350 | 2.2 | 1.3 | 60 | 50 | 36 | 15 | 86 | **101** |
+
+| The full-size run | User | Kernel | Steal | Idle | Threads waiting | MB/s received | Disk busy | Peak memory |
+|---|---|---|---|---|---|---|---|---|
+| Gateways | 0.8 | 1.2 | 0.6, up to 2.2 | 1.4 | 1.0 | 13 | 12% | 1.6-2.2 GB |
+| Voters, 8 cores | 0.6 | 1.0 | 0.6-4.1 | 2.5-6.1 | 0.1 | 11-16 | 14-36% | 1.0 GB |
+| Generators | 0.3 | 0.7 | 0.8, up to 2.6 | 2.2 | 0.4 | 1.7 | 0% | |
+
+Its phases ended for half, 90% and all machines after 217, 224 and 225 s (preload), 15.6, 17.4 and 18.8 s (set-up), and 65.6, 65.6 and 65.7 s (load). After the preload, the cell needed 93 s to become healthy.
+
+**The tail belongs to the gateways with steal.** The clients of those that lost under 0.4 cores had a p99 of 90-170 ms, with two exceptions, and those of the ones that lost over 0.7 had 250-680. The typical request waits mostly for its trip through the
+tree: a relay's own reads took 13-25 ms, and those of its children 30-60. Shedding sent 17-22% of the operations to another zone.
+
+`fleet-start` passed at full size on `9595ab36`: 100,000 workers started in 9.5 s, and all were served 6.4 s after the cell had returned from an outage of 20 s. No session was lost.
+
+`shard-recovery` had 1,000,000 shards on 60,000 workers and 15 gateways. The first assignment took 29.5 s, and the recovery 19.1 s. The bystanders' p99 was 173 and 258 ms, mostly in their gateways' appliers.
+90,130 shards had no owner for over 16 s, which the checker reports as a violation of P5, and the primary role moved once to a faster voter.
+
+## Ten times the rates, second group of machines
+
+The 15 members were the machines of the large fleet's group with the least steal before the runs, and 30 generators had 4 cores each. The generators' lag at p99 was 4-5 ms on half of the machines, and 17-32 on 90%.
+
+| `7d346d75`, 20 kills | Median; p99 | p99 of half; 90%; the last machine | The slowest 1% of writes wait for |
+|---|---|---|---|
+| First run | 75; 1,616 | | Their gateway's queue, 1,043 of 1,777 |
+| Second run | 88; 372 | 367; 389; 395 | The quorum 157 and apply 111, of 459 |
+
+In the first run, a voter that lost 2.1 of its 4 cores won two elections. Those two periods had a p99 of 2,500 and 960 ms, and the others 110-510.
+
+| The second run | User | Kernel | Steal | Idle | Threads waiting | MB/s | Disk busy |
+|---|---|---|---|---|---|---|---|
+| Gateways | 1.0 | 1.6 | 0.4 | 1.0 | 1.6 | 24 | 5% |
+| Voters | 0.7 | 0.8 | 0.1-1.6 | 0.9-2.4 | 0.2-0.9 | 19-27 | 11-22% |
+| Generators | 0.5 | 1.0 | 0.8 | 1.7 | 0.8 | 4.5 | 0% |
+
+A typical read took 84 ms: 18 in the network, 18 in queues, 31 for its read index and 16 for apply. A gateway's process needs 1.3 cores, and the machine's tunnel about as many, so three of four cores are busy or stolen.
+At that utilization each of a request's eight handoffs between threads waits for milliseconds.
