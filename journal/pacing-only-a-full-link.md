@@ -26,6 +26,11 @@ most links dropped nothing. Three lossy generators of sixteen gave all others th
 | A changed interval no longer gets a status frame of its own | The same | 660-760 | 536-540 |
 
 The takeovers of the pauses took 12.5-13.9 s in twelve seeds. Before, eleven took 12.3-12.7 s, and one 18.3 s.
+On a later tree, 4 of 72 seeds took 14.0-14.3 s. In the one that we traced, the primary paused while a voter's interval had fallen to 100 ms. That voter's link filled and delayed its votes,
+and the election of a bare majority took 1.3 s.
+
+On separate machines, the reference load from 240 generators then had a p99 of 73 ms under 20 kills, with no pacing in the tail. That run also had
+[shedding](client-shedding.md), 200,000 files and hosts with little steal, so it does not isolate these changes.
 
 ## Not kept
 
@@ -36,7 +41,19 @@ The takeovers of the pauses took 12.5-13.9 s in twelve seeds. Before, eleven too
 | The interval grows geometrically from 25 ms, and halves every 2 s | Good after stalls, but the links of the pauses dropped three times as many packets, and one takeover in four took over 14 s |
 | A rise of 3 s a second | The p99 after one stall was 1,270-1,600 |
 | No pacing for the first 300 ms of an overload | Takeovers took 16 s |
+| The interval jumps to 900 ms after 400 ms of a full link | No takeover of 72 took 14 s, but the p99 after a stall of 150 ms rose to 910-1,140 |
+| It jumps to 1.2 s at a late sample while there is no primary | One takeover of 48 still took 14.0 s |
 | No probes at all | The best result after stalls, 240 ms, but only a probe reveals a silent gateway in time |
 
 **Wrong guess.** We expected a better controller to lower the p99 of a link that stays full for a second. None did: it remained 1.7-2.2 s. After a
 stall of 150 ms, no pacing at all was better than any, with 370-410 ms against 520-580. Pacing is only worth its delay in a lasting overload.
+
+## Links that carry less than half of the load
+
+With a sudden limit of 5,000 packets a second and a paused primary, sessions still enter jeopardy in four of four seeds. With 6,500 they stay safe. Retransmissions and
+their acknowledgements keep those links full even at the longest interval. None of these changed that, alone or together:
+
+- A client reopens no watch at a gateway that is not serving.
+- A client whose calls are overdue doubles its wait between two packets, up to 2.4 s.
+- Open reads move later by twice the interval.
+- A doubled interval gets a status frame of its own.
