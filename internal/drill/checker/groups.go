@@ -128,8 +128,9 @@ type groupCheck struct {
 	path   string
 	result *Result
 	lease  time.Duration
-	// faults has the pauses of the group's workers, and the instants of their crashes.
-	faults intervalSet
+	// faultFreePeriods has the times between the pauses and crashes of the group's workers in which a shard can become
+	// overdue. A mass crash has a short one for each worker, which the check of each shard must not visit.
+	faultFreePeriods intervalSet
 	// lastCrashTime is never unless every worker crashed.
 	lastCrashTime time.Duration
 }
@@ -157,20 +158,23 @@ func (a *analysis) checkGroups(result *Result) {
 }
 
 func (c *groupCheck) collectWorkers() {
+	var faults intervalSet
 	for worker := range c.workers {
 		crashTime := never
 		for _, fault := range c.health[worker] {
 			if fault.end == never {
 				crashTime, fault.end = fault.start, fault.start
 			}
-			c.faults = append(c.faults, fault.interval)
+			faults = append(faults, fault.interval)
 		}
 		c.lastCrashTime = max(c.lastCrashTime, crashTime)
 	}
-	c.faults = c.faults.normalize()
 	for _, ownerships := range c.ownershipsByIndex {
 		c.lease = max(c.lease, c.sessions.get(ownerships[0].session).lease)
 	}
+	c.faultFreePeriods = slices.DeleteFunc(intervalSet{{0, never}}.subtract(faults.normalize()), func(period interval) bool {
+		return period.end-period.start <= c.lease+takeoverTolerance
+	})
 }
 
 func (c *groupCheck) checkLifetime(index int, lifetime interval) {
@@ -207,7 +211,7 @@ func (c *groupCheck) checkUnownedPeriod(index int, previous, next ownership, uno
 	}
 	// The shard may have been given to any worker that then had a fault, so each fault restarts the allowed time.
 	unowned.end = max(min(unowned.end, c.lastCrashTime), unowned.start)
-	for _, part := range (intervalSet{unowned}).subtract(c.faults.clip(unowned)) {
+	for _, part := range c.faultFreePeriods.clip(unowned) {
 		if c.isOverdue(workerFault{interval: part}, c.lease, part.end) {
 			c.findings.add(LeaseExpiry, part.end, listSources(next.source, previous.source),
 				"shard %d of group %q had no owner for %v in which no worker of the group had a fault; the lease is %v and the cell stalled for %v",
