@@ -14,7 +14,7 @@ The question is counterfactual: how fast would a voter be that is not the primar
 |---|---|
 | The primary's own commit latency against a threshold | Rejected unbuilt. It cannot tell a slow primary from a slow cell, and names no successor |
 | The heartbeats' round trips | Rejected unbuilt. They cover only the primary's links, and a slow primary looks like four slow backups |
-| Steal and run-queue times from the kernel | Rejected unbuilt. They miss links and stopped processes |
+| Steal and run-queue times from the kernel | They miss links and stopped processes. Steal was added later, beside the probes |
 | **Probes between all voters, through the consensus loop** | Chosen. One number covers the scheduler, the kernel, the link and retransmissions |
 
 A probe echoes the time of the peer's probe, so it needs no reply. It leaves in a round that happens anyway. Five voters send 200 probes a second in all, of which those
@@ -48,6 +48,9 @@ The drill `regions` with 600 workers had a p99 of 609 ms under kills, most of it
   rose from 88 to 249 ms. We did not find out why, and kept the wait.
 - On separate machines, a voter that lost 2.6 of 8 cores to steal won 5 of 20 elections. Twice it transferred the role (18 against 8 ms, and 24 against 8), seemed fast enough as an idle backup, and won again.
   Such a transfer now marks its sender as slow for a minute, and the estimate breaks the tie between voters without clients.
+- **We expected the probes to reveal steal, and they often do not.** At ten times the rates, a voter that lost 2.1 of 4 cores logged almost no stall, and won 2 of 20 elections because its children had left it.
+  Those two periods had a p99 of 2,500 and 960 ms, against 150-400. Each voter now reads its machine's steal, and divides it by the work plus half a core. In four runs on separate machines, the worst
+  voter's work took 1.7-2.8 times as long as the best one's, and the second worst's at most 1.4 times, so the limit is 1.6.
 - A primary that stalls for 150 ms of every 467 ms now transfers its role. The tests that such stalls cause no election give it the highest priority.
 
 ## Checksums

@@ -62,6 +62,9 @@ func (l *location) recordHeartbeat(idleDelay, now time.Duration) {
 	}
 }
 
+// SetCPUSlowdown sets placement.Estimate.CPUSlowdown.
+func (n *Node) SetCPUSlowdown(slowdown float32) { n.location.survey.CPUSlowdown = slowdown }
+
 // Distances returns the distances to the other voters, or nil.
 func (n *Node) Distances() *placement.Distances { return n.location.survey.Distances }
 
@@ -132,7 +135,8 @@ func (n *Node) maybeTransferToBetterVoter() {
 		return
 	}
 	n.options.Logger.Info("transferring the primary role", "cause", cause, "successor", successor.Name,
-		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency)
+		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency,
+		"cpu_slowdown", n.location.survey.CPUSlowdown)
 	if successor.State.link.GetEstimate().IsMuchFasterThan(n.location.survey.Estimate) {
 		n.location.slowUntil = n.now + slownessRetention
 	}

@@ -12,6 +12,7 @@ import (
 	clientwire "github.com/rookline/lockcell/internal/protocol/wire"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -1949,6 +1950,12 @@ func (m *LinkProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CpuSlowdown != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.CpuSlowdown))))
+		i--
+		dAtA[i] = 0x4d
 	}
 	if m.PathLatencyNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PathLatencyNs))
@@ -4067,6 +4074,9 @@ func (m *LinkProbe) SizeVT() (n int) {
 	}
 	if m.PathLatencyNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PathLatencyNs))
+	}
+	if m.CpuSlowdown != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9522,6 +9532,17 @@ func (m *LinkProbe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuSlowdown", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.CpuSlowdown = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17690,6 +17711,17 @@ func (m *LinkProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuSlowdown", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.CpuSlowdown = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,6 +102,7 @@ func (e *engine) finishRound(now time.Duration) {
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
+		e.core.SetCPUSlowdown(e.host.cpuSlowdown)
 		connectionCount := e.host.extraConnectionCount + e.simulation.clientWeight*len(e.process.connections)
 		e.process.node.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(connectionCount))
 		e.simulation.detectRepair(e)

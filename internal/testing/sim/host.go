@@ -25,6 +25,8 @@ type host struct {
 	link       link
 	cpu        cpu
 	continuity continuityStore
+	// cpuSlowdown is the factor of steal that the replica reports. It has no effect on cpu.
+	cpuSlowdown float32
 	// extraConnectionCount is added to the client connections that the replica reports.
 	extraConnectionCount int
 	// primaryPriority is the --primary-priority flag of the next start.
@@ -64,7 +66,7 @@ func (s *simulation) addHosts(count int) {
 // newHost returns the machine of the voter or gateway with number, by which the zones are assigned in turn.
 func (s *simulation) newHost(name string, number int) *host {
 	return &host{
-		simulation: s, name: name, timing: s.timing, clock: s.bootClock(), disk: newDisk(),
+		simulation: s, name: name, timing: s.timing, clock: s.bootClock(), disk: newDisk(), cpuSlowdown: 1,
 		link: link{linkLimit: s.replicaLink, zone: number % max(s.zoneCount, 1)},
 	}
 }

@@ -49,6 +49,11 @@ var slownessByName = map[string]func(s *simulation, h *host) (repair func()){
 			}
 		})
 	},
+	// The probes do not notice steal in short slices.
+	"steal": func(_ *simulation, h *host) func() {
+		h.cpuSlowdown = 2
+		return func() { h.cpuSlowdown = 1 }
+	},
 	"slow disk": func(_ *simulation, h *host) func() {
 		h.extraWriteLatency = 50 * time.Millisecond
 		return func() { h.extraWriteLatency = 0 }

@@ -18,6 +18,8 @@ const (
 	lifetimeIntervals = 15
 	// baseConnectionCount is added to each voter's connections, so that a few clients do not move the primary.
 	baseConnectionCount = 2
+	// slowdownRatio separates a machine that loses half of its cores from those that lose a fifth.
+	slowdownRatio = 1.6
 )
 
 // Estimate is the latency of a write with one voter as the primary: from the members with the clients to that voter,
@@ -25,11 +27,19 @@ const (
 type Estimate struct {
 	// Latency includes the disks, and the stalls and retransmissions that recur. PathLatency is only the propagation.
 	Latency, PathLatency time.Duration
+	// CPUSlowdown is the factor by which steal lengthens the voter's work, or 0. Steal in short slices hardly delays a
+	// probe, but leaves a primary too little CPU for the backlog of a failover.
+	CPUSlowdown float32
 }
 
-// IsMuchFasterThan requires half of the latency, and a difference of 10 ms.
+// IsMuchFasterThan requires half of the latency and a difference of 10 ms, or much less steal at a similar latency.
 func (e Estimate) IsMuchFasterThan(other Estimate) bool {
-	return e.Latency > 0 && distance.IsMuchSlower(other.Latency, e.Latency)
+	return e.Latency > 0 && (distance.IsMuchSlower(other.Latency, e.Latency) ||
+		e.hasMoreCPUThan(other) && !distance.IsMuchSlower(e.Latency, other.Latency))
+}
+
+func (e Estimate) hasMoreCPUThan(other Estimate) bool {
+	return e.CPUSlowdown > 0 && slowdownRatio*e.CPUSlowdown <= other.CPUSlowdown
 }
 
 // IsNearerThan requires two thirds of the propagation and a difference of 10 ms, most of which remains in the latency.
@@ -37,7 +47,7 @@ func (e Estimate) IsMuchFasterThan(other Estimate) bool {
 func (e Estimate) IsNearerThan(other Estimate) bool {
 	halfPath, gain := e.PathLatency/2, other.PathLatency-e.PathLatency
 	return e.Latency > 0 && distance.IsMuchSlower(other.PathLatency-halfPath, halfPath) &&
-		other.Latency-e.Latency > gain/2
+		other.Latency-e.Latency > gain/2 && !other.IsMuchFasterThan(e)
 }
 
 // Link holds the measurements of the path to one other voter. The zero value has none.
@@ -67,7 +77,10 @@ func (l *Link) RecordProbe(probe *peerwire.LinkProbe, startedAt, now, probeInter
 
 // GetEstimate returns the peer's estimate for itself.
 func (l *Link) GetEstimate() Estimate {
-	return Estimate{time.Duration(l.latest.GetLatencyNs()), time.Duration(l.latest.GetPathLatencyNs())}
+	return Estimate{
+		Latency: time.Duration(l.latest.GetLatencyNs()), PathLatency: time.Duration(l.latest.GetPathLatencyNs()),
+		CPUSlowdown: l.latest.GetCpuSlowdown(),
+	}
 }
 
 // IsCurrent reports whether the link is measured, and the peer still sends its probes at about probeInterval.
@@ -94,9 +107,11 @@ func (d *Distances) GetDistance(name string) distance.Distance {
 	return d.byName[name]
 }
 
-// Survey holds what one voter derives from its links. The fields after Zone are the results of the latest Update.
+// Survey holds what one voter derives from its links. The fields after CPUSlowdown are the results of Update.
 type Survey struct {
 	Zone string
+	// CPUSlowdown is as in Estimate.
+	CPUSlowdown float32
 
 	Estimate Estimate
 	// FasterVoterCount is the number of voters that would be much faster primaries.
@@ -119,9 +134,10 @@ type Sample struct {
 	ConnectionCount uint32
 }
 
-// HasSlowerMachineThan reports whether this voter's disk or stalls alone make it much slower than other.
+// HasSlowerMachineThan reports whether this voter's disk, stalls or steal alone make it much slower than other.
 func (s *Survey) HasSlowerMachineThan(other Estimate) bool {
-	return distance.IsMuchSlower(max(s.writeLatency.GetHigh(), s.stalledTime.GetHigh()), other.Latency)
+	return distance.IsMuchSlower(max(s.writeLatency.GetHigh(), s.stalledTime.GetHigh()), other.Latency) ||
+		other.hasMoreCPUThan(s.Estimate)
 }
 
 // GetLargeWriteTime returns a high Sample.LargeWriteTime of the intervals that the estimate covers.
@@ -135,6 +151,7 @@ func (s *Survey) Update(peers []Peer, sample Sample) {
 	s.connectionCount = sample.ConnectionCount
 	current := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !peer.IsCurrent })
 	s.Estimate, s.FasterVoterCount = s.computeEstimate(current, (len(peers)+1)/2), 0
+	s.Estimate.CPUSlowdown = s.CPUSlowdown
 	s.meanLatency = timing.SmoothEstimate(s.meanLatency, s.Estimate.Latency)
 	for _, peer := range current {
 		if peer.Link.GetEstimate().IsMuchFasterThan(s.Estimate) {
@@ -199,7 +216,7 @@ func (s *Survey) GetSteadyLatency() time.Duration {
 // NewProbe returns the next probe for the peer of link.
 func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
 	probe := &peerwire.LinkProbe{
-		SentAtNs: int64(now), Zone: s.Zone, ConnectionCount: s.connectionCount,
+		SentAtNs: int64(now), Zone: s.Zone, CpuSlowdown: s.CPUSlowdown, ConnectionCount: s.connectionCount,
 		WriteLatencyNs: int64(s.writeLatency.GetHigh()),
 		LatencyNs:      int64(s.GetSteadyLatency()), PathLatencyNs: int64(s.Estimate.PathLatency),
 	}
