@@ -5,6 +5,9 @@ package cli
 import (
 	"io"
 	"log/slog"
+	"net"
+	"net/netip"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +29,7 @@ type serveFlags struct {
 	peers        string
 	tls          tlsFlags
 	clientCAFile string
+	httpDomain   string
 	logLevel     slog.Level
 	logFormat    string
 }
@@ -76,6 +80,8 @@ func (f *serveFlags) register(command *cobra.Command) {
 		"`address` at which clients reach --listen-client (default: that address, with the host in --peers instead of a wildcard)")
 	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http", "",
 		"`address` at which clients reach --listen-http (default: that address, with the host in --peers instead of a wildcard)")
+	flags.StringVar(&f.httpDomain, "advertise-http-domain", "",
+		"advertise the IP address of --advertise-http as a name in this `domain`, as in 10-1-2-3.DOMAIN")
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
 	flags.StringVar(&f.clientCAFile, "tls-client-ca", "",
@@ -121,6 +127,18 @@ func (f *serveFlags) newAuditHandlers(logQueue *logqueue.Writer) *audit.Handlers
 	}
 }
 
+// formatAddressInDomain replaces the IP address in address by its name in the DNS of Kubernetes. A wildcard certificate
+// covers such names, and cannot cover the IP addresses of future pods.
+func formatAddressInDomain(address, domain string) (string, error) {
+	host, port, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	if err != nil || ip.IsUnspecified() {
+		return "", newUsageError("--advertise-http is %q, but --advertise-http-domain requires IP:PORT", address)
+	}
+	label := strings.NewReplacer(".", "-", ":", "-").Replace(ip.StringExpanded())
+	return net.JoinHostPort(label+"."+domain, port), nil
+}
+
 func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 	if f.logFormat != "text" && f.logFormat != "json" {
 		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
@@ -134,6 +152,12 @@ func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 	var err error
 	if config.Peers, err = server.ParsePeers(f.peers); err != nil {
 		return newUsageError("--peers: %w", err)
+	}
+	if f.httpDomain != "" {
+		config.AdvertisedHTTPAddress, err = formatAddressInDomain(config.AdvertisedHTTPAddress, f.httpDomain)
+		if err != nil {
+			return err
+		}
 	}
 	if err := config.Validate(); err != nil {
 		return newUsageError("%w", err)
