@@ -10,6 +10,8 @@ readonly deterministic_pattern='/internal/(core|clientcore|testing/sim|drill/che
 'storage/(datadir|filestore|kv|pebblestore|raftlog))(/|$)'
 # The tests of these packages saturate several cores or the disk with real replicas. All others mostly wait.
 readonly saturating_pattern='/test/(failure/(connections|disk|gateway)|overload)(/|$)'
+# The tests of this package need a control plane of Kubernetes.
+readonly chart_pattern='/deploy/helm$'
 # Each simulation runs on one goroutine, so the race detector can find nothing in it.
 readonly simulation_pattern='/internal/testing/sim(/|$)'
 
@@ -110,6 +112,7 @@ run_build() {
   run_in_all_modules go list -deps -test -export ./... >/dev/null
   require_test_programs
   require_python_programs
+  require_chart_programs
 }
 
 # Compiles with the other settings of the later stages. The tests of the upgrade and of the release use -trimpath.
@@ -150,7 +153,7 @@ run_saturating_race() { run_saturating "${race_flags[@]}"; }
 run_test() {
   require_test_programs
   require_java_programs
-  test_packages . "$deterministic_pattern|$saturating_pattern" -p "$waiting_package_count" "$@"
+  test_packages . "$deterministic_pattern|$saturating_pattern|$chart_pattern" -p "$waiting_package_count" "$@"
 }
 
 run_race() { run_test "${race_flags[@]}"; }
@@ -170,6 +173,12 @@ run_python() {
   ruff format --check
   mypy
   pytest --quiet --durations 5 --junit-xml "$output_directory/python.xml"
+}
+
+# Only this step has the directory in its PATH, because the benchmark's tests would use its etcd.
+run_chart() {
+  require_chart_programs
+  PATH=$tool_directory/kubernetes/bin:$PATH run_go_test ./deploy/helm
 }
 
 run_install() { run_go_test -tags install ./test/install; }

@@ -84,3 +84,12 @@ require_python_programs() {
     "$tool_directory/python/bin/pip" install --quiet setuptools wheel ruff mypy pytest
   fi
 }
+
+# Debian has neither Helm nor the control plane of Kubernetes.
+require_chart_programs() {
+  require_debian_packages 'bwrap openssl' bubblewrap openssl
+  if ! PATH=$tool_directory/kubernetes/bin:$PATH has_requirements 'helm kubectl kube-apiserver etcd'; then
+    micromamba create --quiet --yes --prefix "$tool_directory/kubernetes" --channel conda-forge \
+      kubernetes-helm=4 kubernetes-server=1.34 kubernetes-client=1.34 etcd
+  fi
+}

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +19,6 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // findMatches returns the first group of each match of pattern in the files at paths.
@@ -82,23 +80,19 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 func TestVariablesNameRealFlags(t *testing.T) {
 	help := runProgram(t, celltest.GetBinary(t), "serve", "--help") + runProgram(t, celltest.GetBinary(t), "status", "--help")
 	paths := []string{
-		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "kubernetes/lockcell.yaml", "kubernetes/gateways.yaml", "../docs/operations.md",
+		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "../docs/operations.md", "helm/lockcell/values.yaml",
+		"helm/lockcell/templates/_helpers.tpl", "helm/lockcell/templates/voters.yaml",
+		"helm/lockcell/templates/gateways.yaml",
 	}
 	for _, name := range findMatches(t, `LOCKCELL_(\w+)`, paths...) {
 		require.Contains(t, help, "--"+strings.ToLower(strings.ReplaceAll(name, "_", "-"))+" ")
 	}
 }
 
-// All pods of a StatefulSet mount the same Secret.
-func TestPodMountsOnlyItsOwnKey(t *testing.T) {
-	for _, path := range []string{"kubernetes/lockcell.yaml", "kubernetes/gateways.yaml"} {
-		for _, mount := range findMatches(t, `\{name: tls, (mountPath: .*)\}`, path) {
-			require.NotContains(t, mount, "subPath", "such a mount gets no renewed certificate")
-		}
-		isSecret := slices.Contains(findMatches(t, `- name: tls\s+(\w+):`, path), "secret")
-		hasSeveralPods := slices.ContainsFunc(findMatches(t, `replicas: (\d+)`, path), func(count string) bool { return count != "1" })
-		knownissue.ExpectFailure(t, "known-21 (keys)", !isSecret || !hasSeveralPods)
-	}
+func TestPrometheusScrapesEveryMemberOfTheExamples(t *testing.T) {
+	const hostPattern = `(\w+\.example\.com):`
+	require.Subset(t, findMatches(t, hostPattern, "prometheus/prometheus.yml"),
+		findMatches(t, hostPattern, "systemd/lockcell.env", "systemd/gateway.env"))
 }
 
 func TestDockerfileCopiesEveryPackage(t *testing.T) {

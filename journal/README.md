@@ -147,6 +147,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [status-next-step](status-next-step.md): The status begins with the operator's next step.
 - [latency-diagnosis](latency-diagnosis.md): The status names a slow disk, link or replica.
 - [traffic-sampling](traffic-sampling.md): Finding the busiest clients and paths.
+- [helm-chart](helm-chart.md): A StatefulSet for each voter, and a rollout by eviction.
 - [deployment-checks](deployment-checks.md): Which parts of the deployment files were run.
 
 ## The drill

@@ -9,7 +9,7 @@ The test is `TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser`.
 **Drills: fixed.** In such a sandbox a drill uses TLS, as it does on several machines, so only holders of its certificates reach the cell's data. A script
 can still set `tls` to `false`, and the profiling listener has no TLS. The test is `TestDrillUsesTLSWhereTheKernelIdentifiesNoUser`.
 
-**Keys: open.** The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
+**Keys: fixed later by the [Helm chart](helm-chart.md),** with a StatefulSet for each member. The first attempt follows. The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
 permission, and a leak of one requires a new CA, so the other keys add only the names of other members.
 
 | Option | Outcome |
@@ -19,7 +19,7 @@ permission, and a leak of one requires a new CA, so the other keys add only the 
 | A sidecar that copies one pair | Not built. The pod still has all keys, and the image needs a new command |
 | A [`podCertificate`](https://www.kubernetes.io/docs/concepts/storage/projected-volumes) volume | Not built. It gives each pod its own key, but needs a signer in the cluster that sets the role and name |
 
-`TestPodMountsOnlyItsOwnKey` is the expected failure. It also refuses a `subPath` mount, which its first version would have taken for the fix.
+`TestPodMountsOnlyItsOwnKey` was the expected failure. It also refused a `subPath` mount, which its first version would have taken for the fix.
 
 **Audit records: open.** With standard error as a file, SIGKILL immediately after the response lost the record of 1 of 30 changes on a busy machine.
 No fix exists while that stream is the only destination. If it is blocked, the replica either waits for it, which it must never do, or acknowledges a change

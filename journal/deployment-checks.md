@@ -1,6 +1,7 @@
 # Checking the deployment files
 
 The files in `deploy/` were checked in parts, without running systemd, Docker or a Kubernetes node.
+The [Helm chart](helm-chart.md) has since replaced `kubernetes/`.
 
 | File in `deploy/` | Checked | Not run |
 |---|---|---|

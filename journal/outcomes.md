@@ -23,7 +23,7 @@ The other tests were run only where the row says so. *Impossible* means that the
 | known-20: a majority waits after a dispute | Partly fixed: the receiver of a snapshot can decide it. Impossible without a third voter | The same, `TestReceiverOfTheLastConfirmedStateDecidesADispute`; XF `TestMajorityEndsADisputeWithoutAnOperator` |
 | known-20: a full replica does not relay | Fixed, except for watches and lock waits | [Entry](bug-known-20-full-replica-does-not-relay.md), `TestReplicaWithAFullDiskRelaysRequests` |
 | known-20: a full replica stays down | Open, with an argument but no attempt | The same. No XF |
-| known-21: each pod reads all keys | Attempted without success: one option was tried without Kubernetes, three were not built | [Entry](bug-known-21-keys-insecure-and-audit.md); XF `TestPodMountsOnlyItsOwnKey` |
+| known-21: each pod reads all keys | Fixed by the Helm chart | [Entry](helm-chart.md); `TestChart/EachPodMountsOnlyItsOwnKey` |
 | known-21: `dev` passes `--insecure` | Fixed | The same, `TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser` |
 | known-21: a crash loses audit records | Reproduced, with no attempt at a fix. Impossible with standard error alone; a replicated log was not built | The same; XF `TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash` |
 

@@ -15,3 +15,7 @@ scrape_configs:
           - r3.example.com:7501
           - r4.example.com:7501
           - r5.example.com:7501
+          # List every gateway-only member too.
+          - g1.example.com:7501
+          - g2.example.com:7501
+          - g3.example.com:7501
