@@ -19,7 +19,7 @@ const (
 	minPacedConnectionCount = 128
 	// Polls are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
 	loadWindow = 64 * time.Millisecond
-	// pacedLoadWindow replaces loadWindow while they are paced, because those rounds are then rarer.
+	// pacedLoadWindow replaces loadWindow while a read index is late, because those rounds are then rarer.
 	pacedLoadWindow = 3 * loadWindow
 	// congestedPollInterval is the longest time between two polls while a read index is late.
 	congestedPollInterval = 8 * time.Millisecond
@@ -62,7 +62,7 @@ func (n *Node) IsPaced() bool { return n.isPaced }
 
 func (n *Node) updatePacing() {
 	window := loadWindow
-	if n.isPaced {
+	if n.isPaced && n.router.IsReadIndexLate(n.now) {
 		window = pacedLoadWindow
 	}
 	n.isPaced = n.PollInterval > 0 && n.load.isLoaded(n.now, window) && n.view.Primary != "" &&
