@@ -154,3 +154,15 @@ func BenchmarkLargeGroupReads(b *testing.B) {
 		}
 	}
 }
+
+func TestShardsHoldFewPointers(t *testing.T) {
+	const shardCount = 60_000
+	h := newHarness(t, 1)
+	newLargeGroup(h, shardCount, 30)
+	runtime.GC() // Pools are emptied by the second collection.
+	_, scannableBefore := readHeapBytes()
+	reopened := openHarness(t, h.store, h.tx.Bounds)
+	_, scannable := readHeapBytes()
+	runtime.KeepAlive([]*harness{h, reopened})
+	require.Less(t, (scannable-scannableBefore)/shardCount, int64(16))
+}

@@ -18,41 +18,41 @@ const assignmentsPerPrefetch = 64
 
 // prefetchState is scratch space.
 type prefetchState struct {
-	blocks     []*shardBlock
-	offsets    []uint32
-	claims     []*workerClaims
+	shards     []prefetchedShard
 	workers    []*worker
 	pathHashes []uint32
 }
 
+type prefetchedShard struct {
+	group *group
+	index uint32
+}
+
 func (p *prefetchState) addShard(g *group, index uint32) {
 	if g != nil && index < g.getIndexLimit() {
-		p.blocks, p.offsets = append(p.blocks, &g.blocks[index/ShardsPerBlock]), append(p.offsets, index%ShardsPerBlock)
+		p.shards = append(p.shards, prefetchedShard{g, index})
+		cpucache.PrefetchAll(&g.blocks[index/ShardsPerBlock])
 	}
 }
 
 // loadShards loads the added shards and workers, and the workers that hold or await those shards.
 func (p *prefetchState) loadShards() {
-	for _, block := range p.blocks {
-		cpucache.PrefetchAll(block)
-	}
-	for position, block := range p.blocks {
-		offset := p.offsets[position]
+	for _, shard := range p.shards {
+		block, offset := &shard.group.blocks[shard.index/ShardsPerBlock], shard.index%ShardsPerBlock
 		if block.claims != nil && block.ownerSessions != nil && block.shardVersions != nil {
-			p.claims = append(p.claims, &block.claims[offset])
 			cpucache.PrefetchAll(&block.claims[offset])
 			cpucache.Prefetch(&block.ownerSessions[offset])
 			cpucache.Prefetch(&block.shardVersions[offset])
 		}
 	}
-	for _, claims := range p.claims {
+	for _, shard := range p.shards {
+		claims := shard.group.getClaims(shard.index)
 		p.workers = append(p.workers, claims.owner, claims.successor)
 	}
 	prefetchWorkers(p.workers)
-	clear(p.blocks)
-	clear(p.claims)
+	clear(p.shards)
 	clear(p.workers)
-	p.blocks, p.offsets, p.claims, p.workers = p.blocks[:0], p.offsets[:0], p.claims[:0], p.workers[:0]
+	p.shards, p.workers = p.shards[:0], p.workers[:0]
 }
 
 // prefetchWorkers loads the elements of workers that are not nil, with their names and values. It reads only fields

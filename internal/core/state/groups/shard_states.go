@@ -29,19 +29,32 @@ func (g *group) getClaims(index uint32) workerClaims {
 	if index >= g.getIndexLimit() || g.blocks[index/ShardsPerBlock].claims == nil {
 		return workerClaims{}
 	}
-	return g.blocks[index/ShardsPerBlock].claims[index%ShardsPerBlock]
+	packed := &g.blocks[index/ShardsPerBlock].claims[index%ShardsPerBlock]
+	return workerClaims{g.getWorker(packed.owner), g.getWorker(packed.successor), packed.sequencer, packed.preparation}
+}
+
+// getWorker returns nil for slab.None.
+func (g *group) getWorker(slot slab.Reference) *worker {
+	if slot == slab.None {
+		return nil
+	}
+	return *g.workerSlots.Get(slot)
 }
 
 func (g *group) setClaims(index uint32, claims workerClaims) {
 	block, ownerSession := &g.blocks[index/ShardsPerBlock], slab.None
 	if block.claims == nil {
-		block.claims, block.ownerSessions = new([ShardsPerBlock]workerClaims), new([ShardsPerBlock]slab.Reference)
+		block.claims, block.ownerSessions = new([ShardsPerBlock]packedClaims), new([ShardsPerBlock]slab.Reference)
 	}
+	packed := packedClaims{sequencer: claims.sequencer, preparation: claims.preparation}
 	if claims.owner != nil {
-		ownerSession = claims.owner.session
+		packed.owner, ownerSession = claims.owner.slot, claims.owner.session
+	}
+	if claims.successor != nil {
+		packed.successor = claims.successor.slot
 	}
 	g.countShard(index, -1)
-	block.claims[index%ShardsPerBlock], block.ownerSessions[index%ShardsPerBlock] = claims, ownerSession
+	block.claims[index%ShardsPerBlock], block.ownerSessions[index%ShardsPerBlock] = packed, ownerSession
 	g.countShard(index, 1)
 }
 

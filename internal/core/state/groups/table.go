@@ -115,6 +115,8 @@ type group struct {
 	// workers is in order of session ID. workerSessions holds their sessions, so that a count need not visit them.
 	workers        []*worker
 	workerSessions []slab.Reference
+	// workerSlots holds each worker at its slot.
+	workerSlots slab.Slab[*worker]
 	// No worker has joined after maxJoinedAt, or has a later failingUntil than maxFailingUntil.
 	maxJoinedAt, maxFailingUntil time.Duration
 	workerByID                   map[uint64]*worker
@@ -147,7 +149,7 @@ type shardBlock struct {
 	workerClaimCount int
 	// claims saves the lookup of a shard's lock. ownerSessions holds the session of each owner in it, or slab.None, for
 	// the search for unserved shards. Both are nil until the first claim of a worker.
-	claims        *[ShardsPerBlock]workerClaims
+	claims        *[ShardsPerBlock]packedClaims
 	ownerSessions *[ShardsPerBlock]slab.Reference
 	// These are Table.version at the block's creation, at its last change, and at that of each shard.
 	// shardVersions is nil until the first change.
@@ -163,6 +165,13 @@ type workerClaims struct {
 	preparation preparation
 }
 
+// packedClaims is workerClaims with references into group.workerSlots. The garbage collector need not scan it.
+type packedClaims struct {
+	owner, successor slab.Reference
+	sequencer        uint64
+	preparation      preparation
+}
+
 // grantStatus is stored for a worker's grant unless it is zero.
 type grantStatus struct {
 	IsRevoked, IsFailed bool
@@ -173,9 +182,9 @@ type grantStatus struct {
 }
 
 type worker struct {
-	group     *group
-	sessionID uint64
-	session   slab.Reference
+	group         *group
+	sessionID     uint64
+	session, slot slab.Reference
 
 	// The record of tagWorker.
 	name, value string
@@ -237,6 +246,8 @@ func (t *Table) insertWorker(w *worker) {
 	w.group.workers, w.group.workerByID[w.sessionID] = slices.Insert(w.group.workers, index, w), w
 	w.group.workerSessions = slices.Insert(w.group.workerSessions, index, w.session)
 	w.group.includeWorkerTimes(w)
+	w.slot, _ = w.group.workerSlots.Allocate()
+	*w.group.workerSlots.Get(w.slot) = w
 	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
 	slices.SortFunc(memberships, func(a, b *worker) int { return cmp.Compare(a.group.path, b.group.path) })
 	t.workersBySession[w.sessionID] = memberships
@@ -252,6 +263,7 @@ func (t *Table) removeWorker(w *worker) {
 	w.group.workers = slices.Delete(w.group.workers, index, index+1)
 	w.group.workerSessions = slices.Delete(w.group.workerSessions, index, index+1)
 	delete(w.group.workerByID, w.sessionID)
+	w.group.workerSlots.Release(w.slot)
 	t.workersBySession[w.sessionID] = deleteElement(t.workersBySession[w.sessionID], w)
 	if len(t.workersBySession[w.sessionID]) == 0 {
 		delete(t.workersBySession, w.sessionID)
