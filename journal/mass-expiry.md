@@ -26,6 +26,10 @@ at nearly the same time, so the first expiry came 7.5 to 11 s after the crash.
 |---|---|---|---|---|
 | Fixed budget | 17,000 | 15.7 | 81 | 13% |
 | Slices of 10 ms | 50,000 | 13.8 | 27 | 2% |
+| Slices of 6 ms, without the lookup | 56,000 | 14.0 | 19 | 0% |
 
-The drill `mass-expiry` with the second version took 15.6 s, with a p99 of 108 ms, while a third of its 12 cores was stolen. Only 47,000 of its 133,000 sessions have a waiter,
-which led to the order above.
+In the last run the first expiry came after 11.5 s, so the backlog took 2.4 s. The cores were then idle for 90% of the time, because a slice still waits for every backup.
+
+The drill `mass-expiry` ran with five voters and TLS on 12 cores. With the second version it took 15.6 s, with a p99 of 108 ms, while a third of the cores was stolen.
+Only 47,000 of its 133,000 sessions have a waiter, which led to the order above. With the last version and that order it took 13.8 s, and missed its p99 of 50 ms with 84.
+Each figure is from one run.

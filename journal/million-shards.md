@@ -59,9 +59,24 @@ to about 6,300 shards a second at this size. The drill `zone-loss` passed with 6
 - **One record for each receiver of a takeover.** The claims' records are written on another core, and the applier's time is spread over cache misses and page faults.
 - **Contiguous ranges of shards** would make every structure local, but would give one worker all the shards of a hot range.
 
+## On separate machines
+
+`shard-recovery` ran once at full size, before the commands were halved: five 8-core voters, 15 gateways and 54 generators, with TLS. The hosts were contended,
+and one voter lost 3.7 cores to steal.
+
+| Figure | Result | Target |
+|---|---|---|
+| First assignment, with the workers' connections and joins | 29.5 s | 25 s |
+| Recovery beside 20 routers | 19.1 s | 20 s |
+| p99 of other clients in the two phases | 173 and 258 ms | 50 ms |
+| Shards without an owner for longer than the checker's 16 s | 90,130 of 333,268 | None |
+
+No session was lost. The primary changed once, without a detection and in 10 ms, while the workers were leaving after the measurement. The checker then needed 200 s,
+because it split each unowned period at every crash.
+
 ## What stands in the way
 
-The p99 in the crash is 142 ms, and the target is 50. The backup with most clients applies the log, sends about a million packets and serves the routers
-on two cores. Its watches also get a progress notification for every 16 MB of events, whether or not they have any. With 15 gateways each would have a tenth
-of that work. On the same 12 cores, `shard-recovery` with seven members, 6,000 workers, 500,000 shards and four routers took 15 s to assign and 14.5 s to
-recover, with a p99 of 190 to 200 ms. Every member applies an entry at the same moment there, so that figure needs separate machines.
+The p99 in the crash is 142 ms on one machine, and the target is 50. I expected separate machines to cure that, because there one backup applied the log, sent about a million
+packets and served the routers on two cores. That was wrong: with 15 gateways the slowest 1% still waited 170 to 200 ms for their own gateway to apply the log.
+Every member applies 20 µs for each shard of a crashed worker, and decodes and indexes its five events. The primary paces that work by the voters, and not by the gateways.
+Pacing it by them would lower the p99 and lengthen a recovery that already exceeds 16 s, so both need a cheaper takeover.
