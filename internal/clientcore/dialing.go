@@ -262,6 +262,13 @@ func (p *Pool) getMaxDialInterval() time.Duration {
 	if last == nil || (p.countSockets() == 0 && !last.wasRefused && !p.hasGatewayOnlyMembers) {
 		return p.getDialStagger() // No member has worked on the dial, and no socket could report the cell's return.
 	}
+	if len(p.connections) == 0 && p.survey.conflict == nil && p.getDialRejection() != nil && !last.wasRefused {
+		// Only a new rejection fails the calls, so the dial of a failed member must not take its turn.
+		if last.wasRejected() {
+			return p.getDialStagger()
+		}
+		return 0
+	}
 	interval := p.minLease / 2 / time.Duration(max((p.countVoters()-1)/2, minMinorityCount))
 	if slices.ContainsFunc(p.getConfiguredEndpoints(), p.mayBeLoadBalancer) {
 		// It can select failed replicas repeatedly, and so can a second one.
@@ -317,6 +324,9 @@ func (p *Pool) abandonSocket(e *endpoint, now time.Duration) {
 	if e.connection != nil {
 		p.removeConnection(e.connection, ConnectionClosed, errNotServing, now)
 	} else {
+		if e.wasRejected() {
+			e.dialError = nil
+		}
 		e.isDialing, e.wasAbandoned = false, true
 		p.config.Host.Close(e.index)
 	}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -58,6 +59,12 @@ func (p *Pool) shuffleEndpoints(endpoints []*endpoint) []*endpoint {
 func (e *endpoint) isIdle() bool { return e.connection == nil && !e.isDialing }
 
 func (e *endpoint) hasSocket() bool { return !e.isIdle() && !e.isHeldSocketClosed }
+
+// wasRejected reports whether the last dial that has ended was refused for its credentials or its protocol version.
+func (e *endpoint) wasRejected() bool {
+	_, isRejection := errors.AsType[RejectionError](e.dialError)
+	return isRejection
+}
 
 func (e *endpoint) recordDelay(delay time.Duration) { e.delay = max(e.delay/2, delay) }
 

@@ -114,7 +114,7 @@ func (p *Pool) failDial(target *endpoint, err error, now time.Duration) {
 	p.finishDial(target, err, now)
 	p.observeConnection(target, ConnectionEvent{Kind: ConnectionDialFailed, Err: err})
 	// Only a new rejection fails calls: the credentials may have become valid since the earlier ones.
-	if _, isRejection := errors.AsType[RejectionError](err); isRejection || p.survey.conflict != nil {
+	if target.wasRejected() || p.survey.conflict != nil {
 		p.failCallsIfRejected()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // newSingleClient returns an idle client and the gateway of its active connection.
@@ -249,8 +248,7 @@ func measureRejectionDelay(t *testing.T, pausedCount int) (maxDelay time.Duratio
 
 func TestPausedReplicaDelaysNoRejection(t *testing.T) {
 	const dialInterval, tolerance = wire.DefaultSessionLease / 4, 20 * time.Millisecond
-	require.LessOrEqual(t, measureRejectionDelay(t, 0), dialInterval+tolerance)
-	delay := measureRejectionDelay(t, 1)
-	require.LessOrEqual(t, delay, 2*dialInterval+tolerance)
-	knownissue.ExpectFailure(t, "handlers-5", delay <= dialInterval+tolerance)
+	for pausedCount := range 3 {
+		require.LessOrEqual(t, measureRejectionDelay(t, pausedCount), dialInterval+tolerance, "%d paused", pausedCount)
+	}
 }
