@@ -110,7 +110,13 @@ func (p *Pool) selectSearchTarget(candidates []*endpoint, now time.Duration) *en
 	s := &p.dials
 	turns := s.groupDialNumbers
 	// The voters cannot carry a large fleet, so they get only the clients that have failed at several gateways.
-	if s.gatewayAttemptCount < maxPreferredAttemptCount || (s.need != needService && p.active.endpoint.isGatewayOnly) {
+	prefersGateways := s.gatewayAttemptCount < maxPreferredAttemptCount
+	if s.need == needService {
+		prefersGateways = prefersGateways && now < p.getOverdueTime()
+	} else {
+		prefersGateways = prefersGateways || p.active.endpoint.isGatewayOnly
+	}
+	if prefersGateways {
 		turns[groupGateways] = -1
 	}
 	failedAtByZone := make(map[string]time.Duration)

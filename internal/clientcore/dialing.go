@@ -37,7 +37,9 @@ const (
 // dialSchedule decides when the pool dials. journal/dial-scheduler.md has the scenario behind each rule.
 type dialSchedule struct {
 	budget dialBudget
-	need   dialNeed
+	// need has lasted since neededAt.
+	need     dialNeed
+	neededAt time.Duration
 	// isOutage is set once an urgent need has emptied the budget or outlasted the silence timeout.
 	isOutage bool
 	// dueAt is when the need has lasted long enough for a dial, or 0 without a target.
@@ -162,7 +164,7 @@ func (p *Pool) updateNeed(now time.Duration) {
 	if need == s.need {
 		return
 	}
-	if s.need == needService && len(p.connections) >= targetConnectionCount {
+	if s.need == needService && len(p.connections) >= targetConnectionCount && s.neededAt > p.createdAt {
 		s.recoveredAt = now
 	}
 	// Gateways that are only slow fail and recover repeatedly, and would be dialed again after each cancellation.
@@ -173,7 +175,7 @@ func (p *Pool) updateNeed(now time.Duration) {
 			}
 		}
 	}
-	s.need, s.dueAt, s.attemptCount = need, 0, 0
+	s.need, s.neededAt, s.dueAt, s.attemptCount = need, now, 0, 0
 }
 
 // getDialDelay returns the time for which the current need must last before a dial.
@@ -184,7 +186,7 @@ func (p *Pool) getDialDelay(now time.Duration) time.Duration {
 		return 0
 	case s.need != needService:
 	case p.isProbablyBusy(now):
-		return p.minLease / renewalsPerLease
+		return p.getOverdueTime() - now
 	case p.active.getRank(now) == rankStalled || (p.hasGatewayOnlyMembers && p.countAnsweringConnections() > 1):
 		return p.addPhase(p.scaleToLease(dialDelay))
 	default:
@@ -199,6 +201,15 @@ func (p *Pool) getDialDelay(now time.Duration) time.Duration {
 	}
 	// The rate of handshakes is thus in proportion to the cell's request rate, and not to its number of clients.
 	return p.addPhase(max(delay, 2*s.callInterval))
+}
+
+// getOverdueTime returns when an urgent need has lasted so long that it endangers the sessions. No rule that spares
+// busy gateways or the voters applies after that.
+func (p *Pool) getOverdueTime() time.Duration {
+	if p.countAnsweringConnections() >= targetConnectionCount {
+		return p.dials.neededAt + p.minLease/3 // The next member probably works, or is as slow as these.
+	}
+	return p.dials.neededAt + p.minLease/4
 }
 
 // isProbablyBusy reports whether both gateways have recently failed and recovered, as they do in an overloaded cell.
@@ -238,12 +249,15 @@ func (p *Pool) getMinDialInterval() time.Duration {
 	// Two gateways that answer suggest that the whole cell is electing a primary or overloaded. They report its end.
 	isCellFault := p.countAnsweringConnections() >= targetConnectionCount && p.isMemberAddress(last.address)
 	// A gateway-only member that has accepted the dial may only be busy, which must not send a fleet to the voters.
-	isQueued := last.isGatewayOnly && last.isDialing && p.config.Host.IsAcknowledged(last.index)
+	isQueued := last.isGatewayOnly && last.isDialing && last.dialedAt < p.getOverdueTime() &&
+		p.config.Host.IsAcknowledged(last.index)
 	switch {
 	case socketCount == 0:
 		return 0
-	case isCellFault || isQueued || (last.isDialing && p.mayBeLoadBalancer(last)):
+	case isCellFault || (last.isDialing && p.mayBeLoadBalancer(last)):
 		interval = p.getMaxDialInterval()
+	case isQueued:
+		interval = min(p.getMaxDialInterval(), p.getOverdueTime()-last.dialedAt)
 	case socketCount == maxSocketCount && p.cellID == 0:
 		interval = surveyTimeout // The survey then need not repeat the abandoned dial.
 	}

@@ -219,3 +219,13 @@ func TestFullVotersReferNewClientsToTheGateways(t *testing.T) {
 	m.requirePlacement(t, m.getGateways(), false)
 	require.Equal(t, len(m.hosts), m.countVoterHandshakes())
 }
+
+// The delays that spare busy gateways must not add up to a lease.
+func TestSessionsSurviveRepeatedPausesOfAllGateways(t *testing.T) {
+	m := newZonedFleet(zonedClientCount)
+	for _, pause := range []time.Duration{2 * time.Second, 15 * time.Second, 15 * time.Second} {
+		m.changeMembers(m.getGateways(), func(g *zonedMember) { g.pausedUntil = m.now + pause })
+		m.runFor(pause + 20*time.Second)
+		require.Less(t, m.takeStatistics().maxLeaseAge, wire.DefaultSessionLease*3/4)
+	}
+}

@@ -130,6 +130,7 @@ func NewPool(config PoolConfig, now time.Duration) *Pool {
 		p.slots = append(p.slots, p.newEndpoint(index, address, memberInfo{}))
 	}
 	p.updateEndpoints(now)
+	p.dials.need, p.dials.neededAt = needService, now
 	p.dials.calledAt, p.rebalanceAt = now, now+p.addJitter(rebalanceInterval)
 	return p
 }
