@@ -102,6 +102,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Clients and commands
 
 - [client-pool](client-pool.md): The connection pool is a deterministic state machine.
+- [dial-scheduler](dial-scheduler.md): One scheduler with three sockets, zones in the clients, and the limit of a voter.
 - [discovery](discovery.md): Clients discover the members and choose one cell.
 - [client-hedging](client-hedging.md): A client probes its gateway before it sends a second copy.
 - [client-reconnection](client-reconnection.md): When a client gives up a connection under overload. **Partly superseded** by [client-pool](client-pool.md).

@@ -97,9 +97,7 @@ head of a listener's queue. A dial that the other kernel still acknowledges now 
 
 ## Open
 
-- **One dial scheduler with at most three sockets.** A cap alone would be worse than today. A client that keeps its sockets pays one handshake for
-  each member in an outage. With a cap it must close one socket to try the next member, which costs up to two handshakes a second for as long as the outage
-  lasts. Trying only voters needs three dials in half a lease, but sends the whole fleet to the voters, so they must limit their clients first.
+- **One dial scheduler with at most three sockets** is in [dial-scheduler](dial-scheduler.md).
 - **Renewals and standby probes** still have packets of their own: 0.07 and 0.03 in each direction for an operation. A renewal shares packets only if the client delays it and
   the gateway delays its reply, which takes up to a second from the lease's margin. Rarer probes also need rarer TCP keepalives at both ends.
 - **`TCP_QUICKACK=0` after a late reply** would spare the next request's acknowledgement. In the simulator, without pacing, probes or hedges, it cut the p99 after a stall from
