@@ -277,7 +277,7 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 	}
 }
 
-func TestOutageCostsOneHandshake(t *testing.T) {
+func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		setServing := func(isServing bool) {
@@ -291,7 +291,7 @@ func TestOutageCostsOneHandshake(t *testing.T) {
 		opened := slices.DeleteFunc(slices.Clone(f.recorder.Events().Connections), func(event client.ConnectionEvent) bool {
 			return event.Kind != client.ConnectionOpened
 		})
-		require.Len(t, opened, 3, "the active connection, the standby and the rest of a majority")
+		require.Len(t, opened, len(f.cell.Endpoints))
 		_, standbys := f.recorder.GetConnections()
 		require.Len(t, standbys, 1)
 	})

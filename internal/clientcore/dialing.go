@@ -97,7 +97,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		return dialTime
 	}
 	if p.countSockets() == maxSocketCount {
-		unneeded := p.selectUnneededSocket()
+		unneeded := p.selectUnneededSocket(target, now)
 		if unneeded == nil {
 			return now + p.scaleToLease(dialDelay)
 		}
@@ -291,10 +291,13 @@ func (p *Pool) getMaxDialInterval() time.Duration {
 	return interval / time.Duration(p.countGroups())
 }
 
-// selectUnneededSocket returns the endpoint whose socket the next dial replaces, or nil if that dial must wait. The
+// selectUnneededSocket returns the endpoint whose socket the dial of target replaces, or nil if that must wait. The
 // earlier accepted dials stay, because each may have a position in the queue of a busy replica.
-func (p *Pool) selectUnneededSocket() (newest *endpoint) {
-	if p.dials.need == needPlacement || (p.dials.need == needService && p.hasSocketsAtVoterMajority()) {
+func (p *Pool) selectUnneededSocket(target *endpoint, now time.Duration) (newest *endpoint) {
+	// A member that reports no primary may have been removed from the cell, so every endpoint still gets a rare dial.
+	isTargetDue := target.dialedAt <= max(p.dials.neededAt, now-maxDormancy) &&
+		slices.ContainsFunc(p.connections, func(c *connection) bool { return c.getRank(now) == rankNotServing })
+	if p.dials.need == needPlacement || (p.dials.need == needService && !isTargetDue && p.hasSocketsAtVoterMajority()) {
 		return nil
 	}
 	for _, e := range p.slots {

@@ -147,3 +147,13 @@ func TestClientsDialAtTheIntervalOfTheirLeaseInAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// Removed members keep running without a primary, and their directory is outdated.
+func TestClientsFindTheLastVoterBesideFourRemovedOnes(t *testing.T) {
+	f := newFleet(*fleetSeed, 40, 0)
+	for _, g := range f.gateways[1:] {
+		isolateGateway(g, time.Hour)
+	}
+	f.runFor(time.Minute)
+	require.Less(t, f.takeStatistics().maxLeaseAge, maxSafeLeaseAge)
+}
