@@ -31,3 +31,5 @@ process delays the escape from a paused replica. With the second, so does a load
 
 **Test.** `test_only_new_or_changed_files_are_read` in `clients/python/tests/test_credentials.py`.
 `test_session_needs_no_new_connection_after_a_pause_of_the_cell` in `test_failover.py` is the expected failure. It shows the cause, since the loss depends on speed.
+
+**Later.** A connection now stays open for its late response, and that test passes. As many sessions expire as before; see [dial-scheduler](dial-scheduler.md#python).

@@ -40,7 +40,7 @@ A client that no member serves cannot tell an outage of the cell from a fault of
 | Option | Result |
 |---|---|
 | TLS session resumption | It was already in use. It [saves a third at best](tls.md), and nothing after a restart |
-| Stop once the sockets reach a majority of the voters | Kept. An outage of five voters costs one handshake instead of three. It cannot cover gateway-only members |
+| Stop once the sockets reach a majority of the voters | Kept. A pause of five voters costs one dial instead of three. The simulator found a client that stayed for good with three removed members, so each other endpoint still gets a dial every 57 s while members report no primary |
 | Mark the dial as optional in the TLS hello, so that a member without a primary refuses it before the key exchange | Kept. An outage of 30 s costs 20 refused dials for each client, and no handshake |
 
 **Cost.** A dial counts toward the majority only if one member advertises its address, because an unrecognized load balancer could lead all three sockets to two failed voters. A client that lists other
