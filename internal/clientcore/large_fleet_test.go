@@ -229,3 +229,24 @@ func TestSessionsSurviveRepeatedPausesOfAllGateways(t *testing.T) {
 		require.Less(t, m.takeStatistics().maxLeaseAge, wire.DefaultSessionLease*3/4)
 	}
 }
+
+func TestClientsReturnToTheirZoneAfterARestartOfTheCell(t *testing.T) {
+	t.Parallel()
+	m := newZonedFleet(1200)
+	m.changeMembers(m.members, func(g *zonedMember) { g.isDown = true })
+	m.runFor(20 * time.Second)
+	m.changeMembers(m.members, func(g *zonedMember) { g.isDown = false })
+	m.runFor(5 * time.Second)
+	for range 5 {
+		m.runFor(10 * time.Second)
+		inZoneCount := 0
+		for _, h := range m.hosts {
+			if m.memberByName[h.pool.ActiveAddress()].zone == h.zone {
+				inZoneCount++
+			}
+		}
+		t.Logf("%d clients are in their zone, after %d handshakes", inZoneCount, m.handshakeCount)
+	}
+	m.runFor(5 * time.Second)
+	m.requirePlacement(t, m.getGateways(), false)
+}
