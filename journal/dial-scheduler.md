@@ -67,11 +67,11 @@ The previous client missed them in 1 of 48.
 
 ## Real processes
 
-All runs shared 12 cores between the cell and the generator, on a machine with other load. Each is one run.
+All runs shared 12 cores between the cell and the generator, on a machine with other load. Each figure is one run.
 
 | Drill | Before | Now |
 |---|---|---|
-| `fleet-start`, 15,000 workers, 6 gateways, kill | Start 47 s, recovery 37 s, 15,847 sessions lost | 11.6 s, 9.6 s, none lost |
+| `fleet-start`, 15,000 workers, 6 gateways, kill | Start 47 s, recovery 37 s, 15,847 sessions lost | 11.6 s and 9.6 s, and later 7.3 s and 3.4 s. None lost |
 | The same with a pause | Not run | Recovery 3.3 s, none lost |
 | `outage` with one outage, and `reconnect-storm`, at full size | Not run | Both passed. The recovery took 1.4 s |
 | `rookline`, 3,000 workers, 6 gateways, 3 zones, 8 kills | Not run | Passed. 0% of the operations left their zone |
