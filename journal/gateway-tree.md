@@ -151,5 +151,8 @@ Random seeds with gateways found these bugs in the first version. Each left a ga
 - A child took the directory of a removed voter, chose a relay from it, got the current directory from that relay, and so lost its parent and returned. It now
   takes no directory from a parent without a primary.
 
+Another 27,000 seeds ran on the versions with [reviews of the parent](choosing-a-parent.md), and found no fault of the tree. Two timed out because the simulator took a round that was due at time 0 for none.
+One of CI's seeds found a client that never dialed the primary: it had connections to two removed voters and an empty replica, and counted them as a majority.
+
 Without the route epoch, a command that is lost above the parent waits 2.5 s for the lane's timeout instead of about 10 ms. Eight
 deliberate defects cover the safety rules and the delays, and the simulation catches each.
