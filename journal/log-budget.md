@@ -105,6 +105,22 @@ Returning the credit at the commit was not built, because a gateway would have t
 
 The simulator reproduced only a part of the wait. With `LogOverload/contended/tree`, three seeds had a p99 of 374-428 ms before, 333-350 ms after, and 304-345 ms without any flow control.
 
+## A primary that is late at any load
+
+In one run at ten times the rates, a voter that lost half of its cores was the primary for 3 s. Its latency of 60 ms exceeded the inherited target, so the budget shrank although no queue caused the delay.
+The backlog reached 2.5 s. The base latency is measured only in a nearly empty log, so the budget had to collapse before it could recover.
+
+A late log now still takes 90% of its recent peak rate. That drains a queue of its own, and otherwise keeps the throughput. A new primary inherits the rate.
+
+| Simulated, three seeds, ms | Before | Without a time limit | **For 3 s of a backlog** |
+|---|---|---|---|
+| `slow-primary/tree`: p99 | 762-958 | 170-371 | 170-371 |
+| The same: median | 477-621 | 91-120 | 91-120 |
+| `files/voters`, an overload of 5 s: median small write | 36-52 | 63-67 | 47-58 |
+| `small/voters`, an overload of 20 s, one seed: kB/s | 660 | 628 | 663 |
+
+Without the time limit the budget never measured a base latency that had risen for good, and the rate decayed by a tenth every 2 s. A base that follows the least recent latency was not built: a standing queue would raise it.
+
 ## What remains
 
 With eight gateways, about 1,100 transactions of *large* failed at once or timed out, and at least one writer completed none. [Another entry](choosing-a-parent.md#full-links) has the runs with 24.

@@ -17,6 +17,12 @@ const (
 	baseSampleBytes = 2 * minBytes
 	// queueDelay is how long the data in the pipeline may delay later data.
 	queueDelay = 20 * time.Millisecond
+	// A late pipeline still takes sustainedShare of its recent peak rate, for latencies up to maxSustainedLatency. If
+	// its own queue causes the latency, that share drains the queue. Otherwise less data would only build a backlog.
+	sustainedShare      = 0.9
+	maxSustainedLatency = 250 * time.Millisecond
+	// That ends after a backlog of maxSustainedTime, so that the limit falls far enough to measure the base latency.
+	maxSustainedTime = 3 * time.Second
 )
 
 // Budget is the capacity of a first-in, first-out pipeline times its target latency. Only a completion changes the
@@ -28,6 +34,11 @@ type Budget struct {
 	reservations []reservation
 	// wasLate says that the latest completion exceeded the target latency.
 	wasLate bool
+	// latestLatency is that of the latest completion.
+	latestLatency time.Duration
+	// backlogSince is 0 unless every reservation since then has had a backlog.
+	backlogSince time.Duration
+	rates        rateMeter
 }
 
 type reservation struct {
@@ -42,17 +53,22 @@ type reservation struct {
 
 // Estimate is what a Budget has learned about its pipeline. A field is 0 if it is unknown.
 type Estimate struct {
-	LimitBytes  int
-	BaseLatency time.Duration
+	LimitBytes, BytesPerSecond int
+	BaseLatency                time.Duration
 }
 
 // New returns a Budget that starts from estimate.
 func New(estimate Estimate) Budget {
-	return Budget{limitBytes: clampLimit(cmp.Or(estimate.LimitBytes, maxBytes)), baseLatency: estimate.BaseLatency}
+	return Budget{
+		limitBytes: clampLimit(cmp.Or(estimate.LimitBytes, maxBytes)), baseLatency: estimate.BaseLatency,
+		rates: newRateMeter(estimate.BytesPerSecond),
+	}
 }
 
 // GetEstimate returns the current estimate.
-func (b *Budget) GetEstimate() Estimate { return Estimate{b.limitBytes, b.baseLatency} }
+func (b *Budget) GetEstimate() Estimate {
+	return Estimate{b.limitBytes, b.rates.getPeakBytesPerSecond(), b.baseLatency}
+}
 
 func clampLimit(limitBytes int) int { return min(max(limitBytes, minBytes), maxBytes) }
 
@@ -77,13 +93,28 @@ func (b *Budget) getOldestAge(now time.Duration) time.Duration {
 // IsBlocked reports whether the pipeline is late, so that no data should enter it, whatever the limit. That covers the
 // start of an overload, before completions have measured the capacity.
 func (b *Budget) IsBlocked(now time.Duration) bool {
-	return b.usedBytes >= minBytes && b.getOldestAge(now) > b.getTargetLatency()
+	age := b.getOldestAge(now)
+	sustainedBytes := b.getSustainedBytes(now, max(age, b.latestLatency))
+	return age > b.getTargetLatency() && b.usedBytes >= max(minBytes, sustainedBytes)
+}
+
+// getSustainedBytes returns the data that a pipeline with latency needs for sustainedShare of its recent peak rate.
+func (b *Budget) getSustainedBytes(now, latency time.Duration) int {
+	if latency > maxSustainedLatency || b.backlogSince != 0 && now-b.backlogSince > maxSustainedTime {
+		return 0
+	}
+	return int(sustainedShare * float64(b.rates.getPeakBytesPerSecond()) * latency.Seconds())
 }
 
 // Reserve records that sizeBytes enter the pipeline, whatever the limit. hasBacklog says that more data waits for the
 // budget. The links may then be full although the pipeline is empty, so only the lowest limits give a base latency.
 func (b *Budget) Reserve(now time.Duration, sizeBytes int, hasBacklog bool) {
 	b.usedBytes += sizeBytes
+	if !hasBacklog {
+		b.backlogSince = 0
+	} else if b.backlogSince == 0 {
+		b.backlogSince = now
+	}
 	b.reservations = append(b.reservations, reservation{
 		startedAt: now, sizeBytes: sizeBytes, usedBytes: b.usedBytes, completedBytes: b.completedBytes,
 		followsLateData: b.wasLate, hasBacklog: hasBacklog,
@@ -114,5 +145,7 @@ func (b *Budget) CompleteOldest(now time.Duration) {
 	default:
 		b.limitBytes = max(b.limitBytes, min(b.limitBytes+oldest.sizeBytes, measuredBytes))
 	}
-	b.limitBytes = clampLimit(b.limitBytes)
+	b.latestLatency = latency
+	b.rates.recordCompletion(now, oldest.sizeBytes)
+	b.limitBytes = clampLimit(max(b.limitBytes, b.getSustainedBytes(now, latency)))
 }

@@ -107,6 +107,7 @@ func (p *Proposer) RecordHeartbeat(heartbeat *peerwire.Heartbeat) {
 	p.primaryCreditBytes, p.primaryStateFormat = int(heartbeat.CreditBytes), heartbeat.StateFormat
 	p.primaryBudget = budget.Estimate{
 		LimitBytes: int(heartbeat.BudgetBytes), BaseLatency: time.Duration(heartbeat.BaseLatencyNs),
+		BytesPerSecond: int(heartbeat.LogBytesPerSecond),
 	}
 	p.recordPrimaryContact(heartbeat.MatchIndex)
 	p.recordPrimaryLeaseClock(time.Duration(heartbeat.LeaseClockNs))
@@ -131,6 +132,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		if p.term != nil {
 			estimate := p.term.admission.budget.GetEstimate()
 			heartbeat.BudgetBytes, heartbeat.BaseLatencyNs = uint32(estimate.LimitBytes), int64(estimate.BaseLatency)
+			heartbeat.LogBytesPerSecond = uint64(estimate.BytesPerSecond)
 		}
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:

@@ -1844,8 +1844,9 @@ type Heartbeat struct {
 	// Bounds the unanswered mutations of the receiver's gateway, other than renewals and releases.
 	CreditBytes uint32 `protobuf:"varint,15,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	// The cell's budget, with which the receiver starts if it becomes the primary. 65b3af6 sends 0.
-	BudgetBytes   uint32 `protobuf:"varint,16,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	BaseLatencyNs int64  `protobuf:"varint,17,opt,name=base_latency_ns,json=baseLatencyNs,proto3" json:"base_latency_ns,omitempty"`
+	BudgetBytes       uint32 `protobuf:"varint,16,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	BaseLatencyNs     int64  `protobuf:"varint,17,opt,name=base_latency_ns,json=baseLatencyNs,proto3" json:"base_latency_ns,omitempty"`
+	LogBytesPerSecond uint64 `protobuf:"varint,93,opt,name=log_bytes_per_second,json=logBytesPerSecond,proto3" json:"log_bytes_per_second,omitempty"`
 	// A state checksum on which a majority agrees.
 	Verified *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The last index that every answering member has stored. Backups retain the log after it, in case
@@ -2017,6 +2018,13 @@ func (x *Heartbeat) GetBudgetBytes() uint32 {
 func (x *Heartbeat) GetBaseLatencyNs() int64 {
 	if x != nil {
 		return x.BaseLatencyNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLogBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LogBytesPerSecond
 	}
 	return 0
 }
@@ -3981,7 +3989,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa2\a\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd3\a\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -4003,7 +4011,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fstate_format\x18= \x01(\rR\vstateFormat\x12!\n" +
 	"\fcredit_bytes\x18\x0f \x01(\rR\vcreditBytes\x12!\n" +
 	"\fbudget_bytes\x18\x10 \x01(\rR\vbudgetBytes\x12&\n" +
-	"\x0fbase_latency_ns\x18\x11 \x01(\x03R\rbaseLatencyNs\x126\n" +
+	"\x0fbase_latency_ns\x18\x11 \x01(\x03R\rbaseLatencyNs\x12/\n" +
+	"\x14log_bytes_per_second\x18] \x01(\x04R\x11logBytesPerSecond\x126\n" +
 	"\bverified\x18\n" +
 	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +
 	"\x10replicated_index\x18\f \x01(\x04R\x0freplicatedIndex\x12'\n" +

@@ -1577,6 +1577,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogBytesPerSecond))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.StateFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateFormat))
 		i--
@@ -3974,6 +3981,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.StateFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateFormat))
+	}
+	if m.LogBytesPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8897,6 +8907,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogBytesPerSecond", wireType)
+			}
+			m.LogBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogBytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17072,6 +17101,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogBytesPerSecond", wireType)
+			}
+			m.LogBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogBytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,6 +28,8 @@ type logOverload struct {
 	// Unless they are 0, every process, and the appliers of all but two voters, stall for a third of the time,
 	// in stalls of these mean durations.
 	processStallTime, applierStallTime time.Duration
+	// primaryStallTime, unless it is 0, is the argument of slowPrimary for the second half of the load.
+	primaryStallTime time.Duration
 }
 
 type overloadResult struct {
@@ -118,6 +120,17 @@ func (s *simulation) repeatStalls(tasks *taskGroup, meanStallTime, endsAt time.D
 	})
 }
 
+// slowPrimary delays every sync and stalls the primary's process until endsAt, as a host that loses half its time does.
+func (s *simulation) slowPrimary(stallTime, endsAt time.Duration) {
+	if stallTime == 0 {
+		return
+	}
+	writeLatency := s.writeLatency
+	s.writeLatency = 4 * stallTime
+	s.schedule(nil, endsAt-s.now, func() { s.writeLatency = writeLatency })
+	s.repeatStalls(&s.findPrimary().process.tasks, stallTime, endsAt)
+}
+
 func (s *simulation) startOverloadCell(load logOverload) (endpoints []*host) {
 	chosen := newTreeSettings(5)
 	chosen.linkLatency = max(load.linkLatency, time.Millisecond)
@@ -152,6 +165,7 @@ func (s *simulation) measureLogOverload(load logOverload) (result overloadResult
 	electionCount, parentChangeCount := s.result.Coverage["became primary"], s.result.Coverage[stateParentChanged]
 
 	writes.start()
+	s.schedule(nil, load.duration/2, func() { s.slowPrimary(load.primaryStallTime, writes.endsAt) })
 	for index, h := range slices.Concat(s.hosts, s.gateways) {
 		s.repeatStalls(&h.process.tasks, load.processStallTime, writes.endsAt)
 		if index < 3 || h.isGateway {
@@ -200,6 +214,10 @@ var (
 		fileCount: 1, fileBytes: 8000, writesPerSecond: 3000, duration: 6 * time.Second,
 		processStallTime: 40 * time.Millisecond, applierStallTime: 150 * time.Millisecond,
 	}
+	slowPrimaryWrites = logOverload{
+		fileCount: 1, fileBytes: 8000, writesPerSecond: 2000, duration: 5 * time.Second,
+		primaryStallTime: 15 * time.Millisecond,
+	}
 	// smallWrites are twice what the primary's link carries.
 	smallWrites = logOverload{
 		linkMbit: 24, fileCount: 1, fileBytes: 1000, writesPerSecond: 1400, duration: 20 * time.Second,
@@ -237,6 +255,19 @@ func TestLargeWritesThroughRelaysKeepHalfOfTheCapacity(t *testing.T) {
 	}).Violation)
 }
 
+// The latency of the log exceeds its target at any load, so a smaller budget would only build a backlog.
+func TestSlowPrimaryKeepsItsBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenario is long, and runs on one goroutine")
+	}
+	t.Parallel()
+	load := slowPrimaryWrites
+	load.gatewayCount = 6
+	require.Nil(t, runScenario(*firstSeed, nil, func(s *simulation) {
+		s.requireWithin(300*time.Millisecond, s.measureLogOverload(load).medianWriteLatency, "the median latency")
+	}).Violation)
+}
+
 // BenchmarkLogOverload reports simulated values, which one iteration gives exactly. See journal/log-budget.md.
 func BenchmarkLogOverload(b *testing.B) {
 	const duration = 5 * time.Second
@@ -247,6 +278,7 @@ func BenchmarkLogOverload(b *testing.B) {
 		{"transactions", largeTransactions},
 		{"small", smallWrites},
 		{"contended", contendedWrites},
+		{"slow-primary", slowPrimaryWrites},
 		{"files", logOverload{linkMbit: 1000, fileCount: 1, fileBytes: 256 << 10, writerCount: 100, duration: duration}},
 		{"apply", logOverload{
 			requestTime: 500 * time.Microsecond, fileCount: 1, fileBytes: 100, writesPerSecond: 4000, duration: duration,

@@ -1,0 +1,41 @@
+package budget
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// ratePeriod is long enough that the burst of completions after a stall does not pass for capacity.
+	ratePeriod      = 250 * time.Millisecond
+	ratePeriodCount = 8
+)
+
+// rateMeter keeps the rates of the latest periods. Only a completion ends a period, so an outage freezes the result.
+type rateMeter struct {
+	bytesPerSecond [ratePeriodCount]int
+	periodCount    int
+	// The current period began at startedAt, which is 0 before the first completion.
+	startedAt      time.Duration
+	completedBytes int
+}
+
+func newRateMeter(bytesPerSecond int) (m rateMeter) {
+	m.bytesPerSecond[ratePeriodCount-1] = bytesPerSecond
+	return m
+}
+
+func (m *rateMeter) recordCompletion(now time.Duration, sizeBytes int) {
+	m.completedBytes += sizeBytes
+	switch elapsed := now - m.startedAt; {
+	case m.startedAt == 0:
+	case elapsed < ratePeriod:
+		return
+	default:
+		m.bytesPerSecond[m.periodCount%ratePeriodCount] = int(float64(m.completedBytes) / elapsed.Seconds())
+		m.periodCount++
+	}
+	m.startedAt, m.completedBytes = now, 0
+}
+
+func (m *rateMeter) getPeakBytesPerSecond() int { return slices.Max(m.bytesPerSecond[:]) }
