@@ -28,15 +28,17 @@ A link that carries less than twice the load thus survives only stalls of about 
 | The next poll waits, for up to 8 ms, while a read index is later than the fastest one | In the second after a kill behind a limit of 12,500, the frames to peers fell from 1,900-2,300 to 1,200-1,600 a second. In the simulator, with links of 15,000 that stall, the p99 was 318-621 ms against 499-802. With a bound of 5 ms it was 456-932. The simulator's figures are from a version that waited for every read index |
 | `TCP_QUICKACK=0` after each write | See [pacing-only-a-full-link](pacing-only-a-full-link.md) |
 
-The comparison with the fastest index keeps a distant member at its normal interval.
+The comparison with the fastest index keeps a distant member at its normal interval. Rarer polls also look like a lighter load, which would end the pacing of polls, so that load is measured over three
+times as long while an index is late. Doing so always kept a nearly idle primary polling: its CPU rose by two thirds, and `pause with little CPU` lost sessions in 3 of 24 seeds.
 
 ## Not kept
 
 | Attempt | Result |
 |---|---|
-| A client's second renewal is early by a random time | It removes waves of about 800 packets a second in a fleet that starts together. No p99 improved, and one of eight seeds of `pause with little CPU and TLS` did not recover in time |
+| A client's second renewal is early by a random time | It removes waves of about 800 packets a second in a fleet that starts together. No p99 improved. We also blamed it for a failure of `pause with little CPU`, whose cause was probably that longer measurement of the load |
 | Standby connections are probed every 20 s instead of 10, with later TCP keepalives | It would save 1% of the packets, and a silent standby would be replaced later than its test allows |
 | A client probes its standby before it hedges, and hedges only if that answers much sooner | 1,377-2,305 ms in collapses of the simulator, which is within their spread |
+| The longer measurement also lasts for 64 ms after a late index | Behind a delay of 2.5 ms, it keeps all rounds paced, where 33-56 in 200 ms are not. But `stalls of one applier` had a p99 of 82 and 103 ms in two of eight seeds, against at most 54 |
 | No probes at all | The same collapses still cost 1,950-2,610 ms |
 
 ## Datagrams
@@ -54,5 +56,5 @@ The p99 follows the hosts' steal, not the protocol. Datagrams save 22-27% of the
 They were not built, because TCP carried twice the load on these machines, and `rookline` had a p99 of 73 ms under 20 kills there, with 200,000 files and the new pacing.
 For the same reason the two voters that alternate as the primary still have no clients.
 
-**Limit.** On one busy machine, a limit of 12,500 outgoing packets a second still has a p99 of 2,000-2,500 ms. One collapse causes that, within the first seconds after the first or second kill.
+**Limit.** On one busy machine, a limit of 12,500 outgoing packets a second still has a p99 of 2,000-2,850 ms. The first collapse comes within seconds of the first or second kill.
 That limit is only 1.2 times the load. The generator's lag was 35-98 ms in those runs, so the machine's own stalls probably start the collapse.

@@ -17,10 +17,19 @@ The drills had `duration=4000`, and twelve cores of a machine with a load averag
 | Case | Before | After |
 |---|---|---|
 | `write backlog of a fleet` in the simulator: hedges of 5,600 writes; time | 2,343; 10.7 s | 133; 8.6 s |
-| `resource=packets`: throughput at the peak and in the overload; copies | 2,406 and 1,499; 27,800 | Passed; 1,500. The primary's role moved once, because its own full link made another voter look faster |
+| `resource=packets`: throughput at the peak and in the overload; copies | 2,406 and 1,499; 27,800 | 2,858 and 3,041; 1,500. The primary's role moved once, because its own full link made another voter look faster |
 | `resource=cpu`: the same | 4,092 and 2,349; 21,600 | **6,854 and 4,556**; 18,300 |
 
-## Limited CPU still loses a third
+Two later runs had `duration=5000`, a calmer machine and a generator lag below 5 ms. The p99 is that of the bystanders.
+
+| Resource | Throughput: peak; overload | p99 before; during; 2 s after (ms) | Copies | Elections | `65b3af6` [kept](drill-collapses.md#the-drills-of-scale) |
+|---|---|---|---|---|---|
+| `link` | 3,640; 3,547 | 5.3; 305; 5.7 | 137 | 1 | 63% |
+| `cpu` | 10,370; **6,014** | 37; 1,936; 25 | 21,500 | 0 | 59% |
+
+In `bursts` with two rounds, the bystanders' p99 was 54-83 ms, and 125 and 146 ms while the fleet started and stopped. The fleet's generator lagged by 227 ms on those twelve cores.
+
+## Limited CPU still loses 40%
 
 While twice the load arrives, the cell completes 55-60% of its peak, and all of it again while the backlog drains. In that first phase a gateway spends half of its time on
 its clients' sockets. It reads every request that is offered, answers probes, and refuses the writes that have waited for 5 s. Its answers to probes are then so late that
