@@ -8,7 +8,7 @@ sent 50 reads, writes and acquires a second. The primary was killed and restarte
 which shared three of the workers' cores, loaded the shard table and kept following it. In the end each table had to have every owner.
 
 The workers used `Session.JoinGroup` without handlers, except where noted: a million handlers in one process need 13 GB, and its collector made
-healthy workers miss their renewals. The machine's other 20 cores were busy, and up to 16% of the time was stolen. Each row is one run.
+healthy workers miss their renewals. The machine's other 20 cores were busy, and up to 16% of the time was stolen. Each figure is one run.
 The drill `shard-recovery` was written afterwards, to repeat this on several machines.
 
 ## Where the time goes
@@ -31,6 +31,7 @@ The last shards are last because they wait in the same queue. There is no separa
 | The next command leaves once the primary has applied the previous one | 21.0 (70); 23.4 (61) | 27.7 (428); 26.1 (303) | 5 s of the assignment. The crash lost time, because its slices were now smaller |
 | After a mass crash a receiver takes consecutive shards | 19.5 (56) | 20.5 (280) | 6 s: one write and one packet grant several shards |
 | Commands of 512, and slices of 6 ms instead of 10 | 19.9 (38) | 21.6 (142) | Half the p99 of the crash, for 1 s |
+| The claims in the blocks hold no pointers | 15.8 (28); 17.8 (33); 18.3 (44) | 19.8 (107); 19.4 (98); 22.3 (104) | A cycle of the collector takes about half the CPU. The machine was quieter too, and the store had become faster |
 
 No run had an election besides the one after the kill. The new primary built its copy of the group meanwhile, with a p99 of 21 to 56 ms.
 
@@ -52,6 +53,11 @@ The preparations took 3 s, and 20,000 shards moved at once, so the limit for a t
 
 All 20,000 preparations of a wave end together, and their releases waited in the cell's queues. The limit of revocations also bounds a replacement,
 to about 6,300 shards a second at this size. The drill `zone-loss` passed with 6,000 workers and 60,000 shards, which were served again within 11.4 s.
+`shard-migration` replaced 6,000 workers with 120,000 shards in 33 s, and passed.
+
+`shard-fleet --set scenario=placement --set workers=150` failed twice with a planned move of 3 s at p99. Balancing took a shard that was revoked and not yet released from
+the worker that had prepared it, so its next owner loaded it after the grant. `65b3af6` has such moves too, but fewer than 1% in one run. Balancing now skips those shards.
+On two shared cores the p99 was then 83 and 136 ms, against a limit of 100.
 
 ## Not built
 
@@ -76,7 +82,7 @@ because it split each unowned period at every crash.
 
 ## What stands in the way
 
-The p99 in the crash is 142 ms on one machine, and the target is 50. I expected separate machines to cure that, because there one backup applied the log, sent about a million
+The p99 in the crash is about 100 ms on one machine, and the target is 50. I expected separate machines to cure that, because there one backup applied the log, sent about a million
 packets and served the routers on two cores. That was wrong: with 15 gateways the slowest 1% still waited 170 to 200 ms for their own gateway to apply the log.
 Every member applies 20 µs for each shard of a crashed worker, and decodes and indexes its five events. The primary paces that work by the voters, and not by the gateways.
 Pacing it by them would lower the p99 and lengthen a recovery that already exceeds 16 s, so both need a cheaper takeover.

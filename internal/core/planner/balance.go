@@ -64,6 +64,8 @@ func (r *round) balance(donors, receivers *workerHeap) {
 			// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker
 			// that may be bad.
 			canGive := !donor.hasFailedShard || r.hasFailed(s)
+			// The release of a shard that the donor has prepared would grant it to a receiver that has not.
+			canGive = canGive && s.Preparation.Revision == 0
 			return canGive && canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
 		})
 		if !found {

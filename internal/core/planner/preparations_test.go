@@ -184,3 +184,18 @@ func TestMoveForBalanceLeavesNoShardWithoutAnOwnerOnFullDisks(t *testing.T) {
 		f.requireBalance(owner, successor)
 	}
 }
+
+// Between its revocation and its release, a shard counts towards the load of the worker that has prepared it.
+func TestBalanceLeavesARevokedShardToTheWorkerThatHasPreparedIt(t *testing.T) {
+	f := newFleet(t, "shard_count:6 rebalance_delay_ms:0")
+	first := f.startPreparing(1)[0]
+	first.isStuck = true
+	second := f.joinPreparing("")
+	f.runFor(5 * time.Second)
+	require.EqualValues(t, 3, f.getInfo().MovingCount)
+	f.joinPreparing("")
+	f.runFor(time.Second)
+	first.isStuck = false
+	f.settle()
+	require.Equal(t, 3, second.shardCount)
+}
