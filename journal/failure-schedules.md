@@ -15,15 +15,15 @@ go test ./internal/core/planner -v -run RandomFaults -planner.schedules 2000
 
 | Fault | Schedules | Unserved shard-seconds | Unserved part of a schedule: mean; p99; maximum | Grants |
 |---|---|---|---|---|
-| All | 2,000 | 151,396 | 1.12; 9.3; 20.8% | 45,201 |
-| A bad worker | 483 | 51,648 | 1.75; 13.8; 20.8% | 12,131 |
-| A worker whose preparations hang | 442 | 28,698 | 1.17; 12.5; 18.3% | 7,116 |
-| A crash loop | 484 | 76,327 | 1.94; 9.6; 13.5% | 20,756 |
-| Bad shards | 513 | 47,749 | 1.81; 10.4; 13.8% | 13,020 |
-| An outage of all shards | 527 | 31,956 | 1.03; 12.5; 18.3% | 15,335 |
-| A crash | 490 | 55,965 | 1.37; 8.4; 15.4% | 14,797 |
-| A replacement | 506 | 42,908 | 1.08; 10.4; 18.3% | 15,378 |
-| A new worker | 490 | 23,967 | 0.78; 6.7; 10.5% | 9,755 |
+| All | 2,000 | 151,390 | 1.12; 9.3; 20.8% | 45,205 |
+| A bad worker | 483 | 51,648 | 1.75; 13.8; 20.8% | 12,132 |
+| A worker whose preparations hang | 442 | 28,695 | 1.17; 12.5; 18.3% | 7,117 |
+| A crash loop | 484 | 76,327 | 1.94; 9.6; 13.5% | 20,757 |
+| Bad shards | 513 | 47,746 | 1.81; 10.4; 13.8% | 13,021 |
+| An outage of all shards | 527 | 31,953 | 1.03; 12.5; 18.3% | 15,337 |
+| A crash | 490 | 55,959 | 1.37; 8.4; 15.4% | 14,801 |
+| A replacement | 506 | 42,902 | 1.08; 10.4; 18.3% | 15,380 |
+| A new worker | 490 | 23,964 | 0.78; 6.7; 10.5% | 9,756 |
 | A resize | 495 | 36,841 | 1.06; 12.0; 15.4% | 11,129 |
 
 Half of the unserved time is in the schedules with a crash loop. A policy of backoffs without blame has not been built yet, and its workers will need a report of success in this model.

@@ -34,6 +34,8 @@ The last shards are last because they wait in the same queue. There is no separa
 | The claims in the blocks hold no pointers | 15.8 (28); 17.8 (33); 18.3 (44) | 19.8 (107); 19.4 (98); 22.3 (104) | A cycle of the collector takes about half the CPU. The machine was quieter too, and the store had become faster |
 
 No run had an election besides the one after the kill. The new primary built its copy of the group meanwhile, with a p99 of 21 to 56 ms.
+With three more kills during the crash, and without routers, the last version recovered in 17.7 s with a p99 of 41 ms. 15,000 further preparations began just afterwards,
+as a few hundred did in other runs, where they moved no shard. Their numbers suggest late renewals of healthy clients, which I have not confirmed.
 
 - **Routers.** A table that took 26 s to load fell behind the retained history, and loaded again. It now applies events between its pages.
 - **Counts.** A read of the group held the mutex for 4-5 ms, and now for 0.5-1.2 ms. Moves and preparations are counted as they change, and
