@@ -93,6 +93,15 @@ func (e *election) describeElection(run *history.Run) Election {
 
 func (r *Report) setElections(run *history.Run, elections electionList) {
 	r.Elections, r.ElectionDetails = len(elections), []Election{}
+	r.ElectionsByTimer = map[string]int{}
+	for name, spans := range groupTimers(run) {
+		r.ElectionsByTimer[name] = 0
+		for _, e := range elections {
+			if spans.contains(e.start) {
+				r.ElectionsByTimer[name]++
+			}
+		}
+	}
 	var durations FailoverSteps[[]float64]
 	for _, e := range elections {
 		details := e.describeElection(run)

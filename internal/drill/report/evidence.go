@@ -67,7 +67,7 @@ func (t metricTable) markMissingEvidence(r *Report, run *history.Run) {
 	t.markDurations("recovery_ms", "recoveries from an outage", r.RecoveryMs)
 	t.markUnknown(r.Failovers == 0, "no failover was observed", "failover_ms")
 	t.markUnknown(len(run.Primaries) == 0, "the runner did not observe the replicas",
-		"elections", "election_details", "failovers", "majority_loss_ms", "zombie_requests")
+		"elections", "elections_by_timer", "election_details", "failovers", "majority_loss_ms", "zombie_requests")
 	t.markResources(r, run)
 	t.markUnknown(len(run.Machines) == 0, "the machines were not sampled", "saturation.count", "saturation", "generator_limit")
 	t.markUnknown(r.WorkerMachines.Count == 0, "no operation was measured", "worker_machines")

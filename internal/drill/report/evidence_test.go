@@ -58,6 +58,9 @@ func TestExpectationNeedsEvidence(t *testing.T) {
 	addIdleTimer := func(run *history.Run, _ []history.Record) {
 		run.Timers = []history.Timer{{Name: "idle", Start: getInstantAtMs(20000), End: getInstantAtMs(21000)}}
 	}
+	addTimerOfWholeRun := func(run *history.Run, _ []history.Record) {
+		run.Timers = []history.Timer{{Name: "all", Start: getInstantAtMs(0)}}
+	}
 	addUnfinishedRestart := func(run *history.Run, _ []history.Record) {
 		run.Restarts = append(run.Restarts, history.Restart{Replica: "a", Start: getInstantAtMs(7000)})
 	}
@@ -93,6 +96,8 @@ func TestExpectationNeedsEvidence(t *testing.T) {
 		{"restart_ms.max < 1000", nil, VerdictPassed},
 		{"restart_ms.max < 1000", addUnfinishedRestart, VerdictInconclusive},
 		{"restart_ms.max < 100", addUnfinishedRestart, VerdictFailed},
+		{"elections_by_timer.idle == 0", addIdleTimer, VerdictPassed},
+		{"elections_by_timer.all == 2", addTimerOfWholeRun, VerdictPassed},
 		{"elections == 0", useExistingCell, VerdictInconclusive},
 		{"failovers >= 1", useExistingCell, VerdictInconclusive},
 		{"failover_ms.outage.max < 100", useExistingCell, VerdictInconclusive},

@@ -161,8 +161,9 @@ func (t metricTable) computeThreshold(expectation history.Expectation) (*metric,
 // ValidateExpectation returns an error unless the report of a script with timerNames can evaluate expectation.
 func ValidateExpectation(expectation history.Expectation, timerNames []string) error {
 	empty := Report{Phase: newPhaseMeter(nil).summarize(&history.Run{}), Timers: map[string]Phase{}, TimersMs: map[string]float64{}}
+	empty.ElectionsByTimer = map[string]int{}
 	for _, name := range timerNames {
-		empty.Timers[name], empty.TimersMs[name] = empty.Phase, 0
+		empty.Timers[name], empty.TimersMs[name], empty.ElectionsByTimer[name] = empty.Phase, 0, 0
 	}
 	_, err := empty.listMetrics().evaluateExpectation(expectation)
 	return err

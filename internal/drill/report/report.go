@@ -62,6 +62,7 @@ type Report struct {
 
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`
+	ElectionsByTimer   map[string]int         `json:"elections_by_timer"`
 	FailoverMs         FailoverSteps[Summary] `json:"failover_ms"`
 	RestartMs          DurationSummary        `json:"restart_ms"`
 	MajorityLossMs     float64                `json:"majority_loss_ms"`
