@@ -65,6 +65,13 @@ func (l *location) recordHeartbeat(idleDelay, now time.Duration) {
 // SetCPUSlowdown sets placement.Estimate.CPUSlowdown.
 func (n *Node) SetCPUSlowdown(slowdown float32) { n.location.survey.CPUSlowdown = slowdown }
 
+// ReportReconnect reports that the replica called name has a new connection.
+func (n *Node) ReportReconnect(name string) {
+	if voter := n.directory.GetPeer(name); voter != nil {
+		voter.State.link.RecordReconnect()
+	}
+}
+
 // Distances returns the distances to the other voters, or nil.
 func (n *Node) Distances() *placement.Distances { return n.location.survey.Distances }
 
@@ -102,7 +109,11 @@ func (n *Node) maybeSendProbes() {
 		l.survey.FasterVoterCount = max(l.survey.FasterVoterCount, 1)
 	}
 	for _, voter := range peers {
-		n.send(n.directory.GetPeer(voter.Name), &peerwire.PeerMessage{LinkProbe: l.survey.NewProbe(voter.Link, n.now)})
+		probe := l.survey.NewProbe(voter.Link, n.now)
+		if n.leadership == nil && voter.Name != n.Primary() { // It would delay the requests on the primary's links.
+			probe.Padding = voter.Link.TakePadding()
+		}
+		n.send(n.directory.GetPeer(voter.Name), &peerwire.PeerMessage{LinkProbe: probe})
 	}
 	if n.leadership != nil {
 		n.maybeTransferToBetterVoter()

@@ -62,6 +62,9 @@ func (r Reconnect) applyTo(n *Node) {
 	if core := n.Subscriber(); core != nil {
 		core.ReportReconnect(r.Peer)
 	}
+	if core := n.Core(); core != nil {
+		core.ReportReconnect(r.Peer)
+	}
 }
 
 // Request is a client's request. Call.Done runs during a round.

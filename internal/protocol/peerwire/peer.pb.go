@@ -2282,7 +2282,9 @@ type LinkProbe struct {
 	LatencyNs     int64 `protobuf:"varint,7,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"`
 	PathLatencyNs int64 `protobuf:"varint,8,opt,name=path_latency_ns,json=pathLatencyNs,proto3" json:"path_latency_ns,omitempty"`
 	// The factor by which steal lengthens the work of the sender's machine; 0 if unknown.
-	CpuSlowdown   float32 `protobuf:"fixed32,9,opt,name=cpu_slowdown,json=cpuSlowdown,proto3" json:"cpu_slowdown,omitempty"`
+	CpuSlowdown float32 `protobuf:"fixed32,9,opt,name=cpu_slowdown,json=cpuSlowdown,proto3" json:"cpu_slowdown,omitempty"`
+	// Opens the congestion window of a new connection between distant backups.
+	Padding       []byte `protobuf:"bytes,10,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2378,6 +2380,13 @@ func (x *LinkProbe) GetCpuSlowdown() float32 {
 		return x.CpuSlowdown
 	}
 	return 0
+}
+
+func (x *LinkProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -4041,7 +4050,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
-	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"\xc7\x02\n" +
+	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"\xe1\x02\n" +
 	"\tLinkProbe\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12%\n" +
@@ -4053,7 +4062,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"latency_ns\x18\a \x01(\x03R\tlatencyNs\x12&\n" +
 	"\x0fpath_latency_ns\x18\b \x01(\x03R\rpathLatencyNs\x12!\n" +
-	"\fcpu_slowdown\x18\t \x01(\x02R\vcpuSlowdown\"r\n" +
+	"\fcpu_slowdown\x18\t \x01(\x02R\vcpuSlowdown\x12\x18\n" +
+	"\apadding\x18\n" +
+	" \x01(\fR\apadding\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +

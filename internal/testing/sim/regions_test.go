@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // measureRegions returns the p99 of a fleet in the first of three regions, while stopPrimary runs every 3 s.
@@ -51,4 +53,22 @@ func BenchmarkRegions(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestOnlyDistantBackupsPadTheirFirstProbes(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		bytesByLink := map[string]int{}
+		s.network.observe = func(from, to *host, message *peerwire.PeerMessage, _ int) {
+			if sizeBytes := len(message.LinkProbe.GetPadding()); sizeBytes > 0 {
+				s.requireTrue(from.link.zone != to.link.zone, "a near link needs no padding")
+				s.requireTrue(!from.isPrimary() && !to.isPrimary(), "the primary's links carry no padding")
+				bytesByLink[from.name+to.name] += sizeBytes
+			}
+		}
+		s.startRegions()
+		s.requireTrue(len(bytesByLink) >= 8, "the links between the backups of different regions have had padding")
+		for name, sizeBytes := range bytesByLink {
+			s.requireTrue(sizeBytes <= 240<<10, "the padding of "+name+" has ended")
+		}
+	})
 }

@@ -20,6 +20,9 @@ const (
 	baseConnectionCount = 2
 	// slowdownRatio separates a machine that loses half of its cores from those that lose a fifth.
 	slowdownRatio = 1.6
+	// The padding starts at about the initial window of TCP, and doubles.
+	firstPaddingBytes = 16 << 10
+	maxPaddingCount   = 4
 )
 
 // Estimate is the latency of a write with one voter as the primary: from the members with the clients to that voter,
@@ -60,6 +63,22 @@ type Link struct {
 	// for a stall to end.
 	unechoedSentAt     int64
 	unechoedReceivedAt time.Duration
+	// paddingCount is the number of results of TakePadding on the current connection.
+	paddingCount int
+}
+
+// RecordReconnect reports that the link has a new connection.
+func (l *Link) RecordReconnect() { l.paddingCount = 0 }
+
+// TakePadding returns the padding of the next probe, or nil. A new primary receives and replicates the commands of the
+// whole outage at once, for which TCP's slow start needs several round trips. The first probes on a distant link
+// therefore open the congestion window, each by about as much as one round trip carries.
+func (l *Link) TakePadding() []byte {
+	if l.paddingCount == maxPaddingCount || !distance.IsMuchSlower(l.roundTrip.GetMinimum(), 0) {
+		return nil
+	}
+	l.paddingCount++
+	return make([]byte, firstPaddingBytes<<(l.paddingCount-1))
 }
 
 // RecordProbe takes a probe that has arrived at now, on a voter that has started at startedAt.
