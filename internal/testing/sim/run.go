@@ -96,7 +96,7 @@ func (s *simulation) drawSettings() settings {
 		hasAccessRules: s.drawBool(0.3), sharedLockProbability: drawElement(s.random, 0, 0.3, 0.7),
 		gatewayLimits: drawElement(s.random, gateway.Limits{}, gateway.Limits{},
 			gateway.Limits{MaxWatches: 3, MaxLockWaits: 3, MaxBytesInFlight: 32 << 10, MaxBufferedBytes: 4 << 10}),
-		usesFiles: s.drawBool(0.05),
+		usesFiles: s.drawBool(0.05), firstHostPriority: drawElement[int32](s.random, 0, 0, 0, 1, -1),
 	}
 }
 
