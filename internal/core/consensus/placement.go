@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus/placement"
@@ -126,9 +127,7 @@ func (n *Node) maybeTransferToBetterVoter() {
 	if !l.hasCommitted || l.transferDeadline != 0 || l.changingConfiguration {
 		return
 	}
-	successorID := n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
-		return n.isBetterPrimary(raftID)
-	})
+	successorID := n.chooseBetterVoter()
 	if successorID == 0 || n.now < n.location.floodEndsAt {
 		hysteresis.RecordQuietInterval(n.getProbeInterval())
 		return
@@ -169,6 +168,22 @@ func (n *Node) mayFillOwnLinks() bool {
 		}
 	}
 	return !n.location.hasDrained || n.location.survey.GetLargeWriteTime() > n.getProbeInterval()/2
+}
+
+// chooseBetterVoter returns 0 if no voter is better than the primary. It prefers a nearer voter to one with fewer
+// clients, because the backoff would delay a second transfer.
+func (n *Node) chooseBetterVoter() uint64 {
+	firstID := n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
+		return n.isBetterPrimary(raftID)
+	})
+	getEstimate := func(raftID uint64) placement.Estimate {
+		return n.directory.FindPeer(raftID).State.link.GetEstimate()
+	}
+	followers := n.leadership.followers
+	return cmp.Or(n.chooseEligibleSuccessor(func(raftID uint64, _ raftadapter.Progress) bool {
+		return firstID != 0 && n.isBetterPrimary(raftID) && getEstimate(raftID).IsNearerThan(getEstimate(firstID)) &&
+			followers[raftID].load.Priority == followers[firstID].load.Priority
+	}), firstID)
 }
 
 // isBetterPrimary takes a healthy backup. The priority of a lagging primary does not count.

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // measureRegions returns the p99 of a fleet in the first of three regions, while stopPrimary runs every 3 s.
@@ -70,5 +72,15 @@ func TestOnlyDistantBackupsPadTheirFirstProbes(t *testing.T) {
 		for name, sizeBytes := range bytesByLink {
 			s.requireTrue(sizeBytes <= 240<<10, "the padding of "+name+" has ended")
 		}
+	})
+}
+
+// The voters of the second region are much faster too, and have fewer clients.
+func TestDistantPrimaryTransfersDirectlyToTheClients(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		local := s.startRegions()
+		s.requireSuccess(s.sendOnce(local[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, "C", "")))
+		s.requirePrimaryChanges(1, func() { s.runFor(adaptationTime) })
+		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary is beside the clients")
 	})
 }
