@@ -52,6 +52,13 @@ The drill `regions` with 600 workers had a p99 of 609 ms under kills, most of it
   Those two periods had a p99 of 2,500 and 960 ms, against 150-400. Each voter now reads its machine's steal, and divides it by the work plus half a core. In four runs on separate machines, the worst
   voter's work took 1.7-2.8 times as long as the best one's, and the second worst's at most 1.4 times, so the limit is 1.6.
 - A primary that stalls for 150 ms of every 467 ms now transfers its role. The tests that such stalls cause no election give it the highest priority.
+- A primary in the third region first transferred its role to the second, whose voters had fewer clients. The backoff then delayed the second transfer by 34 s, so a nearer successor now comes first.
+
+## A new primary's congestion windows
+
+Across regions, the first commit of a restarted voter took 58 ms instead of one round trip of 20. Its connections to the other backups had carried only probes. The resent commands then filled TCP's initial window,
+and the acknowledgements waited behind them. No socket option sets that window, so distant backups pad their first four probes on each connection, with 240 KiB in all. The first commit then took 23 ms, and the p99 under kills fell from 224 to 124 ms
+(one run each of `regions` with 1,500 workers). On three cores that were short of CPU, the first commit fell from 60 to 32 ms.
 
 ## Checksums
 
@@ -74,3 +81,18 @@ Three regions in the simulation, with round trips of 20, 70 and 70 ms, and 150 c
 | None | 28 | 28-29 |
 | Kill | 71-140; 151 in one of nine further seeds | 81-103 |
 | Pause | 174-191 | 196-239 |
+
+Real processes in network namespaces, with an MTU of 1,500, BBR and no master lease. Each figure is the worst class's p99 of one run, in ms.
+
+| Drill | Workers; cores | Result | Target |
+|---|---|---|---|
+| `regions`, no faults | 1,500; 12 | 80; reads 30. The median write took 27 | 55 |
+| `regions`, kills | 1,500; 12 | 124 | 150 |
+| `regions`, kills | 6,000; 12 | 226, with a generator lag of 41 | 150 |
+| `regions`, silent | 1,500; 12 | 236 | 250 |
+| `slow-member`, half of the primary's CPU | 6,000; 12, busy | 143 before, 125 after; one transfer after 2.9 s | Twice |
+| `slow-member`, 20 ms of delay | 600; 3, busy | 63 before, 119 after; one transfer | Twice |
+| `slow-member`, 5% loss | 600; 3, busy | 57 before, 93 after; no transfer | Twice |
+| `slow-member`, 20 syncs a second | 600; 3, busy | 66 before, 46 after; one transfer | Twice |
+
+The figures of `slow-member` are those of all operations. On a busy machine they show that the role moves, and little about the latency.
