@@ -159,7 +159,11 @@ func (m *Mesh) reloadCredentials() {
 func (m *Mesh) SetPeers(addressByName map[string]string) {
 	m.linkByName = map[string]*link{}
 	for name, address := range addressByName {
-		m.linkByName[name] = m.getLink(endpoint{name: name, address: address})
+		l := m.getLink(endpoint{name: name, address: address})
+		m.linkByName[name] = l
+		if l.current != nil { // The peer has dialed before it was known, and may end before the next tick.
+			l.refreshAddress()
+		}
 	}
 }
 

@@ -672,3 +672,19 @@ func (l *link) countUnacknowledgedBytes() (byteCount int) {
 	}
 	return byteCount
 }
+
+func TestAddressOfAPeerThatDialedBeforeItWasKnownIsRefreshedAtOnce(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork, refreshCount := &virtualtime.Network{}, &atomic.Int64{}
+		a := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA})
+		b := startReplica(t, virtualNetwork, MeshConfig{
+			Name: "b", Address: addressB, RefreshAddress: func(string, net.Addr) { refreshCount.Add(1) },
+		})
+		b.setPeers(nil)
+		a.sendText("b", LaneControl, "probe")
+		b.waitForEvent("from a probe")
+		require.Zero(t, refreshCount.Load())
+		b.setPeers(map[string]string{"a": addressA})
+		require.EqualValues(t, 1, refreshCount.Load())
+	})
+}
