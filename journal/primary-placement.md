@@ -89,6 +89,7 @@ Real processes in network namespaces, with an MTU of 1,500, BBR and no master le
 | `regions`, no faults | 1,500; 12 | 80; reads 30. The median write took 27 | 55 |
 | The same with CUBIC on the members' connections | 1,500; 12 | 34 | 55 |
 | `regions`, kills | 1,500; 12 | 124 | 150 |
+| The same with CUBIC | 1,500; 12 | 180; the first commit took 47 | 150 |
 | `regions`, kills | 6,000; 12 | 226, with a generator lag of 41 | 150 |
 | `regions`, silent | 1,500; 12 | 236 | 250 |
 | `slow-member`, half of the primary's CPU | 6,000; 12, busy | 143 before, 125 after; one transfer after 2.9 s | Twice |
@@ -97,6 +98,6 @@ Real processes in network namespaces, with an MTU of 1,500, BBR and no master le
 | `slow-member`, 20 syncs a second | 600; 3, busy | 66 before, 46 after; one transfer | Twice |
 
 Without faults, BBR delayed over 1% of the writes by up to 170 ms, and no read. That fits its probe of the round trip, which limits a connection to four packets for 200 ms of every 10 s, but we did not trace it.
-The members do not select CUBIC themselves, because we have not compared the two under loss or on separate machines.
+CUBIC was slower under kills, probably because it closes the window of a quiet connection again; `tcp_slow_start_after_idle` was on. Neither met both targets, so the members select neither.
 
 The figures of `slow-member` are those of all operations. On a busy machine they show that the role moves, and little about the latency.
