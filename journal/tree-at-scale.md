@@ -128,7 +128,7 @@ At that utilization each of a request's eight handoffs between threads waits for
 ## The third group of machines
 
 The members were again those with the least steal before the runs: 15 of 22 machines for ten times the rates, and 24 of 27 gateways for the large fleet. We did not run the floor on this group.
-In the runs of this section the generators' lag at p99 was 4-5 ms on half of the machines and 16-21 on 90%, so the slowest generators add to the tail.
+In most runs of this section the generators' lag at p99 was 4-5 ms on half of the machines and 16-21 on 90%, so the slowest generators add to the tail.
 
 `d3861dbc` counts steal in the choice of the primary, and its gateways keep their read indexes across a failover. `a7da9b1d` differs mainly in the client's dials.
 
@@ -136,12 +136,16 @@ In the runs of this section the generators' lag at p99 was 4-5 ms on half of the
 |---|---|---|---|
 | Ten times, kills | `d3861dbc` | 41; **928**, and 180 for reads | Their gateway's queue 357, resends 300 and the quorum 289, of 1,009 |
 | The same | | 38; **198** | The quorum 111 and the network 84, of 244 |
-| Four times on five voters, kills | | 87; **411** | The network 171, the quorum 96 and the queue 86, of 456 |
+| The same, with other generators | `69968d1c` | 51; 684, then 49; 411, then 41; 319 | The generator in the first and third: 1,138 of 1,393 and 340 of 591 in the client and the network. The quorum in the second, 229 of 577 |
+| Four times on five voters, kills | `d3861dbc` | 87; **411** | The network 171, the quorum 96 and the queue 86, of 456 |
 | Large fleet with 500,000 files, kills | `a7da9b1d` | 26; **147** | The quorum 73, the network 56, retries 48 and apply 41, of 252 |
 | With 200,000 files, kills of a gateway | | 31; 176 | The same parts |
 | With 200,000 files, a silent primary | | 44; 440 | The network 783 and retries 350, of 1,386 |
 
-The last run put 8 healthy sessions in jeopardy, which violates P6. None was lost. Its generators lagged by 18 ms at p99, and the time was in the network, so a starved generator is the likely cause, but we did not confirm that.
+The three runs of `69968d1c` are not valid, because their generators lagged by 106, 39 and 41 ms at p99. That version keeps the log's rate under a slow primary, and its writes were no slower than its reads, but
+no primary lost over 0.6 cores in those runs, so they do not test that change.
+
+The run with a silent primary put 8 healthy sessions in jeopardy, which violates P6. None was lost. Its generators lagged by 18 ms at p99, and the time was in the network, so a starved generator is the likely cause, but we did not confirm that.
 
 With 200,000 files and four generators, the reference load under kills alternated between the versions: 2,030, 2,216 and 477 ms for `65b3af6`, against 119, 134 and 1,018 for `d3861dbc`. The cell used 2.6-2.8 and 2.8-2.9 cores.
 In the run with 1,018 ms one generator lagged by 165 ms, and the median generator had a p99 of 75.
@@ -149,11 +153,23 @@ In the run with 1,018 ms one generator lagged by 165 ms, and the median generato
 `mass-expiry` passed at full size on five voters: the last takeover came 11.2 s after the crash, and the bystanders' p99 was 42 ms. `large-writes` failed with a p99 of 821 ms for the bystanders, whose median was 26.
 Their slowest 1% spent 988 of 1,090 ms in the client before their request left. We did not find out why.
 
+These drills ran once each at full size on `a7da9b1d`, and none met all its expectations:
+
+| Drill | Result |
+|---|---|
+| `shard-recovery`, 24 gateways | The first assignment took 31.0 s and the recovery 14.8 s, with no violation of P5. The bystanders' p99 was 251 and 584 ms, and the primary role moved twice |
+| `zone-loss`, 200,000 files | The shards had owners after at most 25.7 s. The p99 was 6,738 ms: it was mostly under 700 until the sessions expired, and seconds during the takeover. 44,085 takeovers violated P5. 14 healthy sessions were lost, and the first jeopardy came 21 s after the load had ended, while the workers stopped. One generator lagged by 3.7 s |
+| `gateway-join`, 2,000,000 files | Eight gateways were ready after 132 s and 44 kills, with a p99 of 219 ms |
+
+On `95064020`, 20,400 new seeds of `TestTreeSeeds` passed. One of 20,400 new seeds of `TestSeeds` failed, 20064230: a new worker did not join within 8 s while two removed voters kept running and the only
+voter restarted every 1.2 s. Five seeds that failed before `6d388515` also ended with a client that made no progress, or with a watch that stayed open. They pass with that commit, which changes their course, so that proves no fix.
+
 ## What stands in the way
 
 | Target | Obstacle | Evidence |
 |---|---|---|
-| Ten times | **The budget throttles a primary that is slow whatever its load.** Its base latency is sampled only while the log is nearly empty, which never happens at this load. A primary with 25-60% steal exceeds the target, so the limit shrinks although no queue causes the delay | In both runs over 900 ms, writes took 1-2.5 s for about five seconds under such a primary. In the second one reads stayed at 100 ms |
+| Ten times | **The budget throttles a primary that is slow whatever its load.** Its base latency is sampled only while the log is nearly empty, which never happens at this load. A primary with 25-60% steal exceeds the target, so the limit shrinks although no queue causes the delay. `96537fa5` keeps the rate for 3 s, which is tested only in simulation | In both runs over 900 ms, writes took 1-2.5 s for about five seconds under such a primary. In the second one reads stayed at 100 ms |
 | Ten times | A gateway's machine is 65-75% busy, about half of it in the tunnel, so each handoff between threads waits | The median read takes 35 ms, against the floor's 13 |
 | Large fleet | Gateways with 25-60% steal take clients back between their bursts of steal, and a relay adds about 10 ms | With kills, the clients of the gateways that lost under 0.4 cores had a p99 of 61-110 ms, with one exception, and the others 152-831 |
+| A million shards | A mass takeover saturates the gateways' appliers. The slices of expiries and the planner's commands are paced by the voters, which have 8 cores and no clients | The slowest 1% of the bystanders' reads waited 170-340 ms for apply. In `zone-loss`, 200,000 operations were in flight |
 | Reference and four times | **Five voters do not share their clients evenly.** Clients leave a primary or a shedding voter for their standby, and nothing sends them to an idle voter | One voter had 39% of the requests at four times the rates, and 62% in one reference run |
