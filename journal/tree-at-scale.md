@@ -123,7 +123,7 @@ In the first run, a voter that lost 2.1 of its 4 cores won two elections. Those 
 | Generators | 0.5 | 1.0 | 0.8 | 1.7 | 0.8 | 4.5 | 0% |
 
 A typical read took 84 ms: 18 in the network, 18 in queues, 31 for its read index and 16 for apply. A gateway's process needs 1.3 cores, and the machine's tunnel about as many, so three of four cores are busy or stolen.
-At that utilization each of a request's eight handoffs between threads waits for milliseconds.
+At that utilization each of a request's handoffs between threads waits for milliseconds.
 
 ## The third group of machines
 
@@ -163,6 +163,9 @@ These drills ran once each at full size on `a7da9b1d`, and none met all its expe
 
 On `95064020`, 20,400 new seeds of `TestTreeSeeds` passed. One of 20,400 new seeds of `TestSeeds` failed, 20064230: a new worker did not join within 8 s while two removed voters kept running and the only
 voter restarted every 1.2 s. Five seeds that failed before `6d388515` also ended with a client that made no progress, or with a watch that stayed open. They pass with that commit, which changes their course, so that proves no fix.
+Seed 11010118 of `TestTreeSeeds` timed out at `96537fa5` (diverged-primary). It passes on later commits, whose course differs, and its cause is unknown.
+
+Full-size `majority-loss` passed twice on one 32-core machine at `95064020`, with every worker served 1.9 and 2.1 s after the cell's return.
 
 ## What stands in the way
 
