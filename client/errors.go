@@ -31,7 +31,7 @@ var (
 	ErrSessionExpired     = errors.New("session expired")
 	ErrRequestIDReused    = errors.New("request ID was used for a different request")
 	ErrCancelled          = errors.New("acquire was cancelled")
-	ErrHistoryCompacted   = errors.New("watch history was compacted")
+	ErrHistoryCompacted   = errors.New("history was compacted")
 	ErrUnauthenticated    = errors.New("credentials were rejected")
 	ErrPermissionDenied   = errors.New("permission denied")
 	ErrQuotaExceeded      = errors.New("quota exceeded")
@@ -89,7 +89,8 @@ type Error struct {
 	// watch from this revision sees the file's creation.
 	Revision Revision
 	// OldestRevision is the lowest revision after which a watch can start, with [ErrHistoryCompacted].
-	// It is 0 if the watch failed for another reason than the age of its cursor.
+	// It is 0 if the watch failed for another reason than the age of its cursor. For a [Point] that is not
+	// available, it is the oldest revision that is.
 	OldestRevision Revision
 
 	class, reason, cause error

@@ -45,6 +45,8 @@ type ListOptions struct {
 	// PageToken and PageSize are as in [PageOptions].
 	PageToken string
 	PageSize  uint32
+	// At selects a past state. Later pages should use [AtRevision] with the Revision of the first.
+	At Point
 }
 
 // Get reads a file, or returns [ErrNotFound]. Like every read, it reflects all writes that were
@@ -79,6 +81,7 @@ func (c *Client) getFile(ctx context.Context, get *wire.GetFile) (file File, isM
 func (c *Client) List(ctx context.Context, path string, options ListOptions) (Page[DirectoryEntry], error) {
 	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{
 		Path: path, Recursive: options.Recursive, PageToken: options.PageToken, PageSize: options.PageSize,
+		At: options.At.message,
 	}}})
 	return Page[DirectoryEntry]{
 		Entries:       convertSlice(response.GetDirectory().GetEntries(), convertDirectoryEntry),
@@ -89,9 +92,7 @@ func (c *Client) List(ctx context.Context, path string, options ListOptions) (Pa
 
 // Walk yields every file below the directory path, reading one page at a time. It stops after an error.
 func (c *Client) Walk(ctx context.Context, path string) iter.Seq2[DirectoryEntry, error] {
-	return iteratePages(func(pageToken string) (Page[DirectoryEntry], error) {
-		return c.List(ctx, path, ListOptions{Recursive: true, PageToken: pageToken})
-	})
+	return c.WalkAt(ctx, path, Point{})
 }
 
 // Put creates or overwrites a file and returns its new metadata.

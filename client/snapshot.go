@@ -56,8 +56,16 @@ func applyEntries(files *fileTree, entries []*wire.FileEntry) (isChanged bool) {
 // GetFiles reads up to [MaxGetFilesPaths] files at one revision. The snapshot lacks those that do not exist. It
 // returns [ErrTooLarge] if their contents exceed [MaxGetFilesBytes].
 func (c *Client) GetFiles(ctx context.Context, paths ...string) (*Snapshot, error) {
-	startTime := time.Now()
-	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: &wire.GetFiles{Paths: paths}}})
+	return c.GetFilesAt(ctx, Point{}, paths...)
+}
+
+// GetFilesAt is [Client.GetFiles] for a past state, whose snapshot has the zero time as ConfirmedAt.
+func (c *Client) GetFilesAt(ctx context.Context, at Point, paths ...string) (*Snapshot, error) {
+	read, startTime := &wire.GetFiles{Paths: paths, At: at.message}, time.Time{}
+	if read.At == nil {
+		startTime = time.Now()
+	}
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: read}})
 	if err != nil {
 		return nil, err
 	}

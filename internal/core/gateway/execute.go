@@ -54,7 +54,7 @@ func (c *Call) execute(read state.ReadFunc) {
 	}
 	// The response was the same at the confirmed position if neither the file nor the access rules have changed since.
 	if info := response.GetFile().GetInfo(); info != nil && info.ModifyRevision <= c.confirmedRevision &&
-		max(c.minIndex, c.machine.RulesIndex()) <= c.confirmedIndex {
+		max(c.minIndex, c.machine.RulesIndex()) <= c.confirmedIndex && request.GetGetFile().GetAt() == nil {
 		response.Revision, c.observedIndex = c.confirmedRevision, c.confirmedIndex
 	}
 }

@@ -75,6 +75,9 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMut
 	if err := m.tx.Corruption.GetLoaded(); err != nil && readsLoadedRecords(r) {
 		return nil, err
 	}
+	if r.IsHistoryRead() {
+		return &wire.Response{Error: wire.NewStateFormatError(wire.Code_FAILED_PRECONDITION, wire.StateFormat6)}, nil
+	}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_GetFile:
 		return m.getFile(operation.GetFile)

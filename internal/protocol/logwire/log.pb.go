@@ -109,8 +109,10 @@ type Entry struct {
 	// From state format 6 on, the entry's slice removes expired sessions with this many further budgets of work.
 	// Unless it is 0, the sessions whose locks have waiters go first.
 	ExtraExpiryBudgets uint32 `protobuf:"varint,14,opt,name=extra_expiry_budgets,json=extraExpiryBudgets,proto3" json:"extra_expiry_budgets,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From state format 6 on, the space that the primary's disk has for the file history. 0 sets no limit.
+	MaxFileHistoryBytes uint64 `protobuf:"varint,30,opt,name=max_file_history_bytes,json=maxFileHistoryBytes,proto3" json:"max_file_history_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -223,6 +225,13 @@ func (x *Entry) GetDropsHistories() bool {
 func (x *Entry) GetExtraExpiryBudgets() uint32 {
 	if x != nil {
 		return x.ExtraExpiryBudgets
+	}
+	return 0
+}
+
+func (x *Entry) GetMaxFileHistoryBytes() uint64 {
+	if x != nil {
+		return x.MaxFileHistoryBytes
 	}
 	return 0
 }
@@ -620,7 +629,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x93\x04\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xc8\x04\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -637,7 +646,8 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
 	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x12'\n" +
 	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\x120\n" +
-	"\x14extra_expiry_budgets\x18\x0e \x01(\rR\x12extraExpiryBudgets\"\xb2\x01\n" +
+	"\x14extra_expiry_budgets\x18\x0e \x01(\rR\x12extraExpiryBudgets\x123\n" +
+	"\x16max_file_history_bytes\x18\x1e \x01(\x04R\x13maxFileHistoryBytes\"\xb2\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +

@@ -58,6 +58,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.MaxFileHistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFileHistoryBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ExtraExpiryBudgets != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraExpiryBudgets))
 		i--
@@ -530,6 +537,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ExtraExpiryBudgets != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraExpiryBudgets))
 	}
+	if m.MaxFileHistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFileHistoryBytes))
+	}
 	if m.OutageMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
@@ -941,6 +951,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExtraExpiryBudgets |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFileHistoryBytes", wireType)
+			}
+			m.MaxFileHistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFileHistoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2117,6 +2146,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExtraExpiryBudgets |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFileHistoryBytes", wireType)
+			}
+			m.MaxFileHistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFileHistoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

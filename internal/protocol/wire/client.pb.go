@@ -406,7 +406,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53, 0}
+	return file_client_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type Event_Cause int32
@@ -502,7 +502,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53, 1}
+	return file_client_proto_rawDescGZIP(), []int{68, 1}
 }
 
 type ChangeGroup_Action int32
@@ -579,7 +579,7 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55, 0}
+	return file_client_proto_rawDescGZIP(), []int{70, 0}
 }
 
 type ShardAssignment_Action int32
@@ -638,7 +638,7 @@ func (x ShardAssignment_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardAssignment_Action.Descriptor instead.
 func (ShardAssignment_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65, 0}
+	return file_client_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type ListShards_Filter int32
@@ -687,7 +687,7 @@ func (x ListShards_Filter) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListShards_Filter.Descriptor instead.
 func (ListShards_Filter) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74, 0}
+	return file_client_proto_rawDescGZIP(), []int{89, 0}
 }
 
 // A shard has the last of these states that applies.
@@ -743,7 +743,7 @@ func (x ShardOwner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardOwner_State.Descriptor instead.
 func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76, 0}
+	return file_client_proto_rawDescGZIP(), []int{91, 0}
 }
 
 type Administer_Action int32
@@ -801,7 +801,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97, 0}
+	return file_client_proto_rawDescGZIP(), []int{112, 0}
 }
 
 type ClientHello struct {
@@ -1336,6 +1336,8 @@ type Request struct {
 	//	*Request_AssignShards
 	//	*Request_ReportPreparations
 	//	*Request_SetQuota
+	//	*Request_SetHistoryRetention
+	//	*Request_PurgeHistory
 	//	*Request_GetFile
 	//	*Request_ListDirectory
 	//	*Request_GetLock
@@ -1353,6 +1355,10 @@ type Request struct {
 	//	*Request_ListShards
 	//	*Request_GetWorkerShards
 	//	*Request_ListQuotas
+	//	*Request_ListVersions
+	//	*Request_ListChanges
+	//	*Request_ListHistoryRetentions
+	//	*Request_ListAdministrativeChanges
 	//	*Request_WaitLock
 	//	*Request_Watch
 	//	*Request_Ping
@@ -1610,6 +1616,24 @@ func (x *Request) GetSetQuota() *SetQuota {
 	return nil
 }
 
+func (x *Request) GetSetHistoryRetention() *SetHistoryRetention {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_SetHistoryRetention); ok {
+			return x.SetHistoryRetention
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPurgeHistory() *PurgeHistory {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_PurgeHistory); ok {
+			return x.PurgeHistory
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetFile() *GetFile {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_GetFile); ok {
@@ -1758,6 +1782,42 @@ func (x *Request) GetListQuotas() *ListQuotas {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ListQuotas); ok {
 			return x.ListQuotas
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListVersions() *ListVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListChanges() *ListChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListChanges); ok {
+			return x.ListChanges
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListHistoryRetentions() *ListHistoryRetentions {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListHistoryRetentions); ok {
+			return x.ListHistoryRetentions
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListAdministrativeChanges() *ListAdministrativeChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListAdministrativeChanges); ok {
+			return x.ListAdministrativeChanges
 		}
 	}
 	return nil
@@ -1939,6 +1999,14 @@ type Request_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,67,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Request_SetHistoryRetention struct {
+	SetHistoryRetention *SetHistoryRetention `protobuf:"bytes,100,opt,name=set_history_retention,json=setHistoryRetention,proto3,oneof"`
+}
+
+type Request_PurgeHistory struct {
+	PurgeHistory *PurgeHistory `protobuf:"bytes,101,opt,name=purge_history,json=purgeHistory,proto3,oneof"`
+}
+
 type Request_GetFile struct {
 	// Linearizable reads.
 	GetFile *GetFile `protobuf:"bytes,10,opt,name=get_file,json=getFile,proto3,oneof"`
@@ -2006,6 +2074,22 @@ type Request_GetWorkerShards struct {
 
 type Request_ListQuotas struct {
 	ListQuotas *ListQuotas `protobuf:"bytes,68,opt,name=list_quotas,json=listQuotas,proto3,oneof"`
+}
+
+type Request_ListVersions struct {
+	ListVersions *ListVersions `protobuf:"bytes,102,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
+type Request_ListChanges struct {
+	ListChanges *ListChanges `protobuf:"bytes,103,opt,name=list_changes,json=listChanges,proto3,oneof"`
+}
+
+type Request_ListHistoryRetentions struct {
+	ListHistoryRetentions *ListHistoryRetentions `protobuf:"bytes,104,opt,name=list_history_retentions,json=listHistoryRetentions,proto3,oneof"`
+}
+
+type Request_ListAdministrativeChanges struct {
+	ListAdministrativeChanges *ListAdministrativeChanges `protobuf:"bytes,105,opt,name=list_administrative_changes,json=listAdministrativeChanges,proto3,oneof"`
 }
 
 type Request_WaitLock struct {
@@ -2091,6 +2175,10 @@ func (*Request_ReportPreparations) isRequest_Operation() {}
 
 func (*Request_SetQuota) isRequest_Operation() {}
 
+func (*Request_SetHistoryRetention) isRequest_Operation() {}
+
+func (*Request_PurgeHistory) isRequest_Operation() {}
+
 func (*Request_GetFile) isRequest_Operation() {}
 
 func (*Request_ListDirectory) isRequest_Operation() {}
@@ -2124,6 +2212,14 @@ func (*Request_ListShards) isRequest_Operation() {}
 func (*Request_GetWorkerShards) isRequest_Operation() {}
 
 func (*Request_ListQuotas) isRequest_Operation() {}
+
+func (*Request_ListVersions) isRequest_Operation() {}
+
+func (*Request_ListChanges) isRequest_Operation() {}
+
+func (*Request_ListHistoryRetentions) isRequest_Operation() {}
+
+func (*Request_ListAdministrativeChanges) isRequest_Operation() {}
 
 func (*Request_WaitLock) isRequest_Operation() {}
 
@@ -2282,6 +2378,10 @@ type Response struct {
 	//	*Response_WorkerShards
 	//	*Response_Traffic
 	//	*Response_Quotas
+	//	*Response_Versions
+	//	*Response_Changes
+	//	*Response_HistoryRetentions
+	//	*Response_AdministrativeChanges
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2596,6 +2696,42 @@ func (x *Response) GetQuotas() *QuotaList {
 	return nil
 }
 
+func (x *Response) GetVersions() *VersionList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Versions); ok {
+			return x.Versions
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetChanges() *ChangeList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetHistoryRetentions() *HistoryRetentionList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_HistoryRetentions); ok {
+			return x.HistoryRetentions
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetAdministrativeChanges() *AdministrativeChangeList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AdministrativeChanges); ok {
+			return x.AdministrativeChanges
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -2696,6 +2832,22 @@ type Response_Quotas struct {
 	Quotas *QuotaList `protobuf:"bytes,61,opt,name=quotas,proto3,oneof"`
 }
 
+type Response_Versions struct {
+	Versions *VersionList `protobuf:"bytes,100,opt,name=versions,proto3,oneof"`
+}
+
+type Response_Changes struct {
+	Changes *ChangeList `protobuf:"bytes,101,opt,name=changes,proto3,oneof"`
+}
+
+type Response_HistoryRetentions struct {
+	HistoryRetentions *HistoryRetentionList `protobuf:"bytes,102,opt,name=history_retentions,json=historyRetentions,proto3,oneof"`
+}
+
+type Response_AdministrativeChanges struct {
+	AdministrativeChanges *AdministrativeChangeList `protobuf:"bytes,103,opt,name=administrative_changes,json=administrativeChanges,proto3,oneof"`
+}
+
 func (*Response_Transaction) isResponse_Result() {}
 
 func (*Response_Acquire) isResponse_Result() {}
@@ -2743,6 +2895,14 @@ func (*Response_WorkerShards) isResponse_Result() {}
 func (*Response_Traffic) isResponse_Result() {}
 
 func (*Response_Quotas) isResponse_Result() {}
+
+func (*Response_Versions) isResponse_Result() {}
+
+func (*Response_Changes) isResponse_Result() {}
+
+func (*Response_HistoryRetentions) isResponse_Result() {}
+
+func (*Response_AdministrativeChanges) isResponse_Result() {}
 
 // Timing divides the time that a request spent in its gateway into consecutive parts, all measured on that machine.
 type Timing struct {
@@ -2842,6 +3002,7 @@ type Error struct {
 	// ALREADY_HELD: the sequencer of the session's existing grant.
 	Sequencer uint64 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	// HISTORY_COMPACTED: the lowest after_revision that a Watch accepts. It is 0 if the cursor was ahead of the cell.
+	// For a Point that is not available, the oldest revision that is.
 	OldestRevision uint64 `protobuf:"varint,4,opt,name=oldest_revision,json=oldestRevision,proto3" json:"oldest_revision,omitempty"`
 	// FAILED_PRECONDITION: the log index of the attempt that has overtaken this one. See AcquireAttempt.
 	SupersedingIndex uint64 `protobuf:"varint,5,opt,name=superseding_index,json=supersedingIndex,proto3" json:"superseding_index,omitempty"`
@@ -3326,6 +3487,7 @@ type GetFile struct {
 	MetadataOnly bool                   `protobuf:"varint,2,opt,name=metadata_only,json=metadataOnly,proto3" json:"metadata_only,omitempty"`
 	// If this is the file's modify revision, the reply has not_modified and no content.
 	CachedRevision uint64 `protobuf:"varint,3,opt,name=cached_revision,json=cachedRevision,proto3" json:"cached_revision,omitempty"`
+	At             *Point `protobuf:"bytes,4,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3379,6 +3541,13 @@ func (x *GetFile) GetCachedRevision() uint64 {
 		return x.CachedRevision
 	}
 	return 0
+}
+
+func (x *GetFile) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
 }
 
 type File struct {
@@ -3445,6 +3614,7 @@ func (x *File) GetNotModified() bool {
 type GetFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	At            *Point                 `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3482,6 +3652,13 @@ func (*GetFiles) Descriptor() ([]byte, []int) {
 func (x *GetFiles) GetPaths() []string {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *GetFiles) GetAt() *Point {
+	if x != nil {
+		return x.At
 	}
 	return nil
 }
@@ -3777,7 +3954,9 @@ type ListDirectory struct {
 	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	PageSize  uint32                 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"` // 0 selects the default
 	// Lists every file below path, named by its relative path.
-	Recursive     bool `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	Recursive bool `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// A page of a past listing can be short or empty, although it is not the last.
+	At            *Point `protobuf:"bytes,5,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3838,6 +4017,13 @@ func (x *ListDirectory) GetRecursive() bool {
 		return x.Recursive
 	}
 	return false
+}
+
+func (x *ListDirectory) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
 }
 
 type Directory struct {
@@ -3952,6 +4138,1034 @@ func (x *DirectoryEntry) GetInfo() *FileInfo {
 	return nil
 }
 
+// Point selects a past state of the permanent files, with exactly one of its fields. Response.revision is then the
+// revision of that state, which later pages and requests for the same paths should use as their Point.
+//
+// The read is exact or fails: with HISTORY_COMPACTED if the point is no longer retained for one of the paths, and with
+// INVALID_ARGUMENT if it is in the future or a step of the wall clock makes it ambiguous. Both messages name the
+// available range. A replaced version needs the read permission now and while it was current, or the admin permission.
+type Point struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Position:
+	//
+	//	*Point_Revision
+	//	*Point_TimeUnixUs
+	//	*Point_AgeUs
+	Position      isPoint_Position `protobuf_oneof:"position"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Point) Reset() {
+	*x = Point{}
+	mi := &file_client_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Point) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Point) ProtoMessage() {}
+
+func (x *Point) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Point.ProtoReflect.Descriptor instead.
+func (*Point) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Point) GetPosition() isPoint_Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Point) GetRevision() uint64 {
+	if x != nil {
+		if x, ok := x.Position.(*Point_Revision); ok {
+			return x.Revision
+		}
+	}
+	return 0
+}
+
+func (x *Point) GetTimeUnixUs() int64 {
+	if x != nil {
+		if x, ok := x.Position.(*Point_TimeUnixUs); ok {
+			return x.TimeUnixUs
+		}
+	}
+	return 0
+}
+
+func (x *Point) GetAgeUs() uint64 {
+	if x != nil {
+		if x, ok := x.Position.(*Point_AgeUs); ok {
+			return x.AgeUs
+		}
+	}
+	return 0
+}
+
+type isPoint_Position interface {
+	isPoint_Position()
+}
+
+type Point_Revision struct {
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof"`
+}
+
+type Point_TimeUnixUs struct {
+	TimeUnixUs int64 `protobuf:"varint,2,opt,name=time_unix_us,json=timeUnixUs,proto3,oneof"`
+}
+
+type Point_AgeUs struct {
+	// The time that long before the replica's wall clock.
+	AgeUs uint64 `protobuf:"varint,3,opt,name=age_us,json=ageUs,proto3,oneof"`
+}
+
+func (*Point_Revision) isPoint_Position() {}
+
+func (*Point_TimeUnixUs) isPoint_Position() {}
+
+func (*Point_AgeUs) isPoint_Position() {}
+
+// ListVersions returns the retained changes of the permanent file at path, newest first. It omits the versions that
+// the caller may not read. A page can be short or empty, although it is not the last.
+type ListVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Also those of the files below path. The changes of one revision are in order of path.
+	Recursive     bool   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersions) Reset() {
+	*x = ListVersions{}
+	mi := &file_client_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersions) ProtoMessage() {}
+
+func (x *ListVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
+func (*ListVersions) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListVersions) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListVersions) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+func (x *ListVersions) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListVersions) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type VersionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*FileVersion         `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The oldest Point at which all requested files can be read.
+	OldestRevision   uint64 `protobuf:"varint,3,opt,name=oldest_revision,json=oldestRevision,proto3" json:"oldest_revision,omitempty"`
+	OldestTimeUnixUs int64  `protobuf:"varint,4,opt,name=oldest_time_unix_us,json=oldestTimeUnixUs,proto3" json:"oldest_time_unix_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VersionList) Reset() {
+	*x = VersionList{}
+	mi := &file_client_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionList) ProtoMessage() {}
+
+func (x *VersionList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
+func (*VersionList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *VersionList) GetVersions() []*FileVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *VersionList) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *VersionList) GetOldestRevision() uint64 {
+	if x != nil {
+		return x.OldestRevision
+	}
+	return 0
+}
+
+func (x *VersionList) GetOldestTimeUnixUs() int64 {
+	if x != nil {
+		return x.OldestTimeUnixUs
+	}
+	return 0
+}
+
+// FileVersion is a write or a deletion. The listing of a single file ends with the version that preceded the retained
+// changes, if there is one. That version has no time and no principal.
+type FileVersion struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Revision   uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	TimeUnixUs int64                  `protobuf:"varint,3,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	Principal  string                 `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`                    // empty without TLS
+	Type       Event_Type             `protobuf:"varint,5,opt,name=type,proto3,enum=lockcell.v1.Event_Type" json:"type,omitempty"` // FILE_CREATED, FILE_MODIFIED or FILE_DELETED; an ephemeral file counts as absent
+	// Of the new content; 0 for a deletion.
+	Size          uint64 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileVersion) Reset() {
+	*x = FileVersion{}
+	mi := &file_client_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileVersion) ProtoMessage() {}
+
+func (x *FileVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
+func (*FileVersion) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FileVersion) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileVersion) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *FileVersion) GetTimeUnixUs() int64 {
+	if x != nil {
+		return x.TimeUnixUs
+	}
+	return 0
+}
+
+func (x *FileVersion) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *FileVersion) GetType() Event_Type {
+	if x != nil {
+		return x.Type
+	}
+	return Event_TYPE_UNSPECIFIED
+}
+
+func (x *FileVersion) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *FileVersion) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// ListChanges returns the permanent files that have different versions at two points, in order of path. Its work
+// follows the number of changes, not of files. It fails like a read at those points, and omits nothing. A page can be
+// short or empty, although it is not the last.
+type ListChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Also the files below path.
+	Recursive bool   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	From      *Point `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Unset selects the current revision. It may precede from.
+	To *Point `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// Needs the from_revision and the to_revision of the first page as the points.
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChanges) Reset() {
+	*x = ListChanges{}
+	mi := &file_client_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChanges) ProtoMessage() {}
+
+func (x *ListChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChanges.ProtoReflect.Descriptor instead.
+func (*ListChanges) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListChanges) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListChanges) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+func (x *ListChanges) GetFrom() *Point {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ListChanges) GetTo() *Point {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *ListChanges) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListChanges) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ChangeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*FileChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	FromRevision  uint64                 `protobuf:"varint,3,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
+	ToRevision    uint64                 `protobuf:"varint,4,opt,name=to_revision,json=toRevision,proto3" json:"to_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeList) Reset() {
+	*x = ChangeList{}
+	mi := &file_client_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeList) ProtoMessage() {}
+
+func (x *ChangeList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeList.ProtoReflect.Descriptor instead.
+func (*ChangeList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ChangeList) GetChanges() []*FileChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangeList) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ChangeList) GetFromRevision() uint64 {
+	if x != nil {
+		return x.FromRevision
+	}
+	return 0
+}
+
+func (x *ChangeList) GetToRevision() uint64 {
+	if x != nil {
+		return x.ToRevision
+	}
+	return 0
+}
+
+// FileChange has no FileInfo for a point at which the file was absent or ephemeral. Both may have the same content.
+type FileChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	From          *FileInfo              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            *FileInfo              `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChange) Reset() {
+	*x = FileChange{}
+	mi := &file_client_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChange) ProtoMessage() {}
+
+func (x *FileChange) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
+func (*FileChange) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FileChange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileChange) GetFrom() *FileInfo {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *FileChange) GetTo() *FileInfo {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+// SetHistoryRetention gives the later changes at and below path a budget of their own. With the path "/", it changes
+// the default, whose max_bytes all other files share. It needs the admin permission on "/".
+type SetHistoryRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// An unset field keeps its value or takes the default. If either is 0, no history is kept.
+	DurationSeconds *uint64 `protobuf:"varint,2,opt,name=duration_seconds,json=durationSeconds,proto3,oneof" json:"duration_seconds,omitempty"` // at most 10 years
+	MaxBytes        *uint64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	// Returns path to the default, in place of the two fields.
+	Remove        bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHistoryRetention) Reset() {
+	*x = SetHistoryRetention{}
+	mi := &file_client_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHistoryRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHistoryRetention) ProtoMessage() {}
+
+func (x *SetHistoryRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHistoryRetention.ProtoReflect.Descriptor instead.
+func (*SetHistoryRetention) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SetHistoryRetention) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SetHistoryRetention) GetDurationSeconds() uint64 {
+	if x != nil && x.DurationSeconds != nil {
+		return *x.DurationSeconds
+	}
+	return 0
+}
+
+func (x *SetHistoryRetention) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
+func (x *SetHistoryRetention) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+// PurgeHistory deletes the retained changes of the file at path, and keeps its current content. Reads that cover it
+// then fail at earlier points. It needs the admin permission on path.
+type PurgeHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Also those of the files below path.
+	Recursive     bool `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeHistory) Reset() {
+	*x = PurgeHistory{}
+	mi := &file_client_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeHistory) ProtoMessage() {}
+
+func (x *PurgeHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeHistory.ProtoReflect.Descriptor instead.
+func (*PurgeHistory) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *PurgeHistory) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *PurgeHistory) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+// ListHistoryRetentions returns the default, and the retentions of the paths that the caller may read or administer.
+type ListHistoryRetentions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoryRetentions) Reset() {
+	*x = ListHistoryRetentions{}
+	mi := &file_client_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoryRetentions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoryRetentions) ProtoMessage() {}
+
+func (x *ListHistoryRetentions) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoryRetentions.ProtoReflect.Descriptor instead.
+func (*ListHistoryRetentions) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{37}
+}
+
+type HistoryRetentionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retentions    []*HistoryRetention    `protobuf:"bytes,1,rep,name=retentions,proto3" json:"retentions,omitempty"` // in order of path, so the default is the first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRetentionList) Reset() {
+	*x = HistoryRetentionList{}
+	mi := &file_client_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRetentionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRetentionList) ProtoMessage() {}
+
+func (x *HistoryRetentionList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRetentionList.ProtoReflect.Descriptor instead.
+func (*HistoryRetentionList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *HistoryRetentionList) GetRetentions() []*HistoryRetention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+type HistoryRetention struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Path            string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	DurationSeconds uint64                 `protobuf:"varint,2,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	MaxBytes        uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	StoredBytes     uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HistoryRetention) Reset() {
+	*x = HistoryRetention{}
+	mi := &file_client_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRetention) ProtoMessage() {}
+
+func (x *HistoryRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRetention.ProtoReflect.Descriptor instead.
+func (*HistoryRetention) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *HistoryRetention) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *HistoryRetention) GetDurationSeconds() uint64 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+func (x *HistoryRetention) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *HistoryRetention) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+// ListAdministrativeChanges returns the executed changes of access rules, quotas, limits, groups, members and the
+// history, newest first. It needs the admin permission on "/".
+type ListAdministrativeChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageToken     string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32                 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdministrativeChanges) Reset() {
+	*x = ListAdministrativeChanges{}
+	mi := &file_client_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdministrativeChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdministrativeChanges) ProtoMessage() {}
+
+func (x *ListAdministrativeChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdministrativeChanges.ProtoReflect.Descriptor instead.
+func (*ListAdministrativeChanges) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListAdministrativeChanges) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListAdministrativeChanges) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type AdministrativeChangeList struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Changes       []*AdministrativeChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	NextPageToken string                  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdministrativeChangeList) Reset() {
+	*x = AdministrativeChangeList{}
+	mi := &file_client_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdministrativeChangeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdministrativeChangeList) ProtoMessage() {}
+
+func (x *AdministrativeChangeList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdministrativeChangeList.ProtoReflect.Descriptor instead.
+func (*AdministrativeChangeList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AdministrativeChangeList) GetChanges() []*AdministrativeChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *AdministrativeChangeList) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type AdministrativeChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the changes of the cell from 1.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// That of the cell before the change.
+	Revision   uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	TimeUnixUs int64  `protobuf:"varint,3,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	Principal  string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
+	// As in the audit log, such as "set_acl" with "path", "rule_principal" and "permissions".
+	Operation     string                           `protobuf:"bytes,5,opt,name=operation,proto3" json:"operation,omitempty"`
+	Arguments     []*AdministrativeChange_Argument `protobuf:"bytes,6,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdministrativeChange) Reset() {
+	*x = AdministrativeChange{}
+	mi := &file_client_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdministrativeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdministrativeChange) ProtoMessage() {}
+
+func (x *AdministrativeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdministrativeChange.ProtoReflect.Descriptor instead.
+func (*AdministrativeChange) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AdministrativeChange) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AdministrativeChange) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *AdministrativeChange) GetTimeUnixUs() int64 {
+	if x != nil {
+		return x.TimeUnixUs
+	}
+	return 0
+}
+
+func (x *AdministrativeChange) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *AdministrativeChange) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *AdministrativeChange) GetArguments() []*AdministrativeChange_Argument {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
 // CreateSession needs no RequestId: copies with one nonce return one session while it lives.
 type CreateSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3964,7 +5178,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +5190,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +5203,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -4028,7 +5242,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +5254,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +5267,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -4091,7 +5305,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +5317,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +5330,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -4149,7 +5363,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +5375,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +5388,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -4193,7 +5407,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +5419,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +5432,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -4237,7 +5451,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +5463,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +5476,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -4282,7 +5496,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +5508,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +5521,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -4346,7 +5560,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +5572,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +5585,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -4475,7 +5689,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +5701,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +5714,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -4533,7 +5747,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +5759,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +5772,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Acquire) GetPath() string {
@@ -4619,7 +5833,7 @@ type AcquireAttempt struct {
 
 func (x *AcquireAttempt) Reset() {
 	*x = AcquireAttempt{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +5845,7 @@ func (x *AcquireAttempt) String() string {
 func (*AcquireAttempt) ProtoMessage() {}
 
 func (x *AcquireAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +5858,7 @@ func (x *AcquireAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireAttempt.ProtoReflect.Descriptor instead.
 func (*AcquireAttempt) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcquireAttempt) GetRemainingWaitMs() uint32 {
@@ -4671,7 +5885,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +5897,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +5910,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -4718,7 +5932,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +5944,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +5957,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -4771,7 +5985,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +5997,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +6010,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Release) GetPath() string {
@@ -4840,7 +6054,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +6066,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +6079,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -4912,7 +6126,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +6138,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +6151,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetLock) GetPath() string {
@@ -4958,7 +6172,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +6184,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +6197,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -5014,7 +6228,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +6240,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +6253,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -5092,7 +6306,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +6318,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +6331,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -5173,7 +6387,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +6399,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +6412,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -5232,7 +6446,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +6458,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +6471,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -5285,7 +6499,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +6511,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +6524,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -5344,7 +6558,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5356,7 +6570,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5369,7 +6583,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -5405,7 +6619,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5417,7 +6631,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5430,7 +6644,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Watch) GetPath() string {
@@ -5484,7 +6698,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +6710,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +6723,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -5561,7 +6775,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5573,7 +6787,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5586,7 +6800,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -5687,7 +6901,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5699,7 +6913,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5712,7 +6926,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GroupSettings) GetShardCount() uint32 {
@@ -5780,7 +6994,7 @@ type ChangeGroup struct {
 
 func (x *ChangeGroup) Reset() {
 	*x = ChangeGroup{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +7006,7 @@ func (x *ChangeGroup) String() string {
 func (*ChangeGroup) ProtoMessage() {}
 
 func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +7019,7 @@ func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
 func (*ChangeGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ChangeGroup) GetAction() ChangeGroup_Action {
@@ -5868,7 +7082,7 @@ type ShardCost struct {
 
 func (x *ShardCost) Reset() {
 	*x = ShardCost{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +7094,7 @@ func (x *ShardCost) String() string {
 func (*ShardCost) ProtoMessage() {}
 
 func (x *ShardCost) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +7107,7 @@ func (x *ShardCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCost.ProtoReflect.Descriptor instead.
 func (*ShardCost) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShardCost) GetIndex() uint32 {
@@ -5937,7 +7151,7 @@ type JoinGroup struct {
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5949,7 +7163,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5962,7 +7176,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -6040,7 +7254,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6052,7 +7266,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6065,7 +7279,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -6095,7 +7309,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6107,7 +7321,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6120,7 +7334,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -6155,7 +7369,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6167,7 +7381,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6180,7 +7394,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -6224,7 +7438,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6236,7 +7450,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6249,7 +7463,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -6300,7 +7514,7 @@ type ReportPreparations struct {
 
 func (x *ReportPreparations) Reset() {
 	*x = ReportPreparations{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +7526,7 @@ func (x *ReportPreparations) String() string {
 func (*ReportPreparations) ProtoMessage() {}
 
 func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +7539,7 @@ func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPreparations.ProtoReflect.Descriptor instead.
 func (*ReportPreparations) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReportPreparations) GetPath() string {
@@ -6361,7 +7575,7 @@ type ShardPreparation struct {
 
 func (x *ShardPreparation) Reset() {
 	*x = ShardPreparation{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6373,7 +7587,7 @@ func (x *ShardPreparation) String() string {
 func (*ShardPreparation) ProtoMessage() {}
 
 func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6386,7 +7600,7 @@ func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPreparation.ProtoReflect.Descriptor instead.
 func (*ShardPreparation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ShardPreparation) GetIndex() uint32 {
@@ -6424,7 +7638,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +7650,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +7663,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -6486,7 +7700,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6498,7 +7712,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6511,7 +7725,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -6562,7 +7776,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6574,7 +7788,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6587,7 +7801,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -6629,7 +7843,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +7855,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +7868,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -6688,7 +7902,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +7914,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +7927,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -6754,7 +7968,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6766,7 +7980,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6779,7 +7993,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -6899,7 +8113,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6911,7 +8125,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6924,7 +8138,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -6963,7 +8177,7 @@ type GroupDetail struct {
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6975,7 +8189,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6988,7 +8202,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -7043,7 +8257,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7055,7 +8269,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7068,7 +8282,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -7111,7 +8325,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +8337,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +8350,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -7278,7 +8492,7 @@ type ListShards struct {
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7290,7 +8504,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7303,7 +8517,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShards) GetPath() string {
@@ -7345,7 +8559,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7357,7 +8571,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7370,7 +8584,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -7416,7 +8630,7 @@ type ShardOwner struct {
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +8642,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +8655,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -7539,7 +8753,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7551,7 +8765,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7564,7 +8778,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -7594,7 +8808,7 @@ type WorkerShards struct {
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7606,7 +8820,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7619,7 +8833,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -7665,7 +8879,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7677,7 +8891,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7690,7 +8904,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -7703,7 +8917,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7715,7 +8929,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7728,7 +8942,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -7751,7 +8965,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7763,7 +8977,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7776,7 +8990,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -7797,7 +9011,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7809,7 +9023,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7822,7 +9036,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *AclRule) GetPath() string {
@@ -7856,7 +9070,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +9082,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +9095,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -7899,7 +9113,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7911,7 +9125,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7924,7 +9138,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 type AclList struct {
@@ -7936,7 +9150,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7948,7 +9162,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7961,7 +9175,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -7983,7 +9197,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7995,7 +9209,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8008,7 +9222,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -8049,7 +9263,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8061,7 +9275,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8074,7 +9288,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -8099,7 +9313,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8111,7 +9325,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8124,7 +9338,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -8172,7 +9386,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8184,7 +9398,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8197,7 +9411,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{104}
 }
 
 type QuotaList struct {
@@ -8211,7 +9425,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8223,7 +9437,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8236,7 +9450,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -8275,7 +9489,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8287,7 +9501,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8300,7 +9514,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Quota) GetPath() string {
@@ -8390,7 +9604,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8402,7 +9616,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8415,7 +9629,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -8441,7 +9655,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8453,7 +9667,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8466,7 +9680,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -8519,7 +9733,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8531,7 +9745,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8544,7 +9758,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{109}
 }
 
 type InitializeCell struct {
@@ -8558,7 +9772,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8570,7 +9784,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8583,7 +9797,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -8605,7 +9819,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8617,7 +9831,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8630,7 +9844,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -8656,7 +9870,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8668,7 +9882,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8681,7 +9895,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -8732,7 +9946,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8744,7 +9958,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8757,7 +9971,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -8798,7 +10012,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8810,7 +10024,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8823,7 +10037,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{99}
+	return file_client_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -8896,7 +10110,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8908,7 +10122,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8921,7 +10135,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{100}
+	return file_client_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -8975,7 +10189,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8987,7 +10201,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9000,7 +10214,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{101}
+	return file_client_proto_rawDescGZIP(), []int{116}
 }
 
 type BackupChunk struct {
@@ -9014,7 +10228,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9026,7 +10240,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9039,7 +10253,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{102}
+	return file_client_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -9096,7 +10310,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9108,7 +10322,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9121,7 +10335,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{103}
+	return file_client_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -9265,7 +10479,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +10491,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[104]
+	mi := &file_client_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +10504,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{104}
+	return file_client_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -9352,7 +10566,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[105]
+	mi := &file_client_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9364,7 +10578,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[105]
+	mi := &file_client_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9377,7 +10591,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{105}
+	return file_client_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -9506,7 +10720,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[106]
+	mi := &file_client_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9518,7 +10732,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[106]
+	mi := &file_client_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9531,7 +10745,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{106}
+	return file_client_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -9567,6 +10781,58 @@ func (x *ElectionTiming) GetFirstCommitUnixNs() int64 {
 		return x.FirstCommitUnixNs
 	}
 	return 0
+}
+
+type AdministrativeChange_Argument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdministrativeChange_Argument) Reset() {
+	*x = AdministrativeChange_Argument{}
+	mi := &file_client_proto_msgTypes[122]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdministrativeChange_Argument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdministrativeChange_Argument) ProtoMessage() {}
+
+func (x *AdministrativeChange_Argument) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[122]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdministrativeChange_Argument.ProtoReflect.Descriptor instead.
+func (*AdministrativeChange_Argument) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{42, 0}
+}
+
+func (x *AdministrativeChange_Argument) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AdministrativeChange_Argument) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
 }
 
 var File_client_proto protoreflect.FileDescriptor
@@ -9614,7 +10880,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"idle_voter\x18\n" +
 	" \x01(\tR\tidleVoter\x12\x1a\n" +
-	"\bshedding\x18\v \x01(\bR\bshedding\"\x94\x18\n" +
+	"\bshedding\x18\v \x01(\bR\bshedding\"\xf7\x1b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -9643,7 +10909,9 @@ const file_client_proto_rawDesc = "" +
 	"\x14report_shard_failure\x18@ \x01(\v2\x1f.lockcell.v1.ReportShardFailureH\x00R\x12reportShardFailure\x12@\n" +
 	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x12R\n" +
 	"\x13report_preparations\x18; \x01(\v2\x1f.lockcell.v1.ReportPreparationsH\x00R\x12reportPreparations\x124\n" +
-	"\tset_quota\x18C \x01(\v2\x15.lockcell.v1.SetQuotaH\x00R\bsetQuota\x121\n" +
+	"\tset_quota\x18C \x01(\v2\x15.lockcell.v1.SetQuotaH\x00R\bsetQuota\x12V\n" +
+	"\x15set_history_retention\x18d \x01(\v2 .lockcell.v1.SetHistoryRetentionH\x00R\x13setHistoryRetention\x12@\n" +
+	"\rpurge_history\x18e \x01(\v2\x19.lockcell.v1.PurgeHistoryH\x00R\fpurgeHistory\x121\n" +
 	"\bget_file\x18\n" +
 	" \x01(\v2\x14.lockcell.v1.GetFileH\x00R\agetFile\x12C\n" +
 	"\x0elist_directory\x18\v \x01(\v2\x1a.lockcell.v1.ListDirectoryH\x00R\rlistDirectory\x121\n" +
@@ -9666,7 +10934,11 @@ const file_client_proto_rawDesc = "" +
 	"listShards\x12J\n" +
 	"\x11get_worker_shards\x18I \x01(\v2\x1c.lockcell.v1.GetWorkerShardsH\x00R\x0fgetWorkerShards\x12:\n" +
 	"\vlist_quotas\x18D \x01(\v2\x17.lockcell.v1.ListQuotasH\x00R\n" +
-	"listQuotas\x124\n" +
+	"listQuotas\x12@\n" +
+	"\rlist_versions\x18f \x01(\v2\x19.lockcell.v1.ListVersionsH\x00R\flistVersions\x12=\n" +
+	"\flist_changes\x18g \x01(\v2\x18.lockcell.v1.ListChangesH\x00R\vlistChanges\x12\\\n" +
+	"\x17list_history_retentions\x18h \x01(\v2\".lockcell.v1.ListHistoryRetentionsH\x00R\x15listHistoryRetentions\x12h\n" +
+	"\x1blist_administrative_changes\x18i \x01(\v2&.lockcell.v1.ListAdministrativeChangesH\x00R\x19listAdministrativeChanges\x124\n" +
 	"\twait_lock\x18\x0e \x01(\v2\x15.lockcell.v1.WaitLockH\x00R\bwaitLock\x12*\n" +
 	"\x05watch\x18\x0f \x01(\v2\x12.lockcell.v1.WatchH\x00R\x05watch\x12'\n" +
 	"\x04ping\x18( \x01(\v2\x11.lockcell.v1.PingH\x00R\x04ping\x12:\n" +
@@ -9692,7 +10964,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xc8\f\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xe9\x0e\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -9726,7 +10998,11 @@ const file_client_proto_rawDesc = "" +
 	"\x06shards\x18* \x01(\v2\x16.lockcell.v1.ShardListH\x00R\x06shards\x12@\n" +
 	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShards\x120\n" +
 	"\atraffic\x18< \x01(\v2\x14.lockcell.v1.TrafficH\x00R\atraffic\x120\n" +
-	"\x06quotas\x18= \x01(\v2\x16.lockcell.v1.QuotaListH\x00R\x06quotasB\b\n" +
+	"\x06quotas\x18= \x01(\v2\x16.lockcell.v1.QuotaListH\x00R\x06quotas\x126\n" +
+	"\bversions\x18d \x01(\v2\x18.lockcell.v1.VersionListH\x00R\bversions\x123\n" +
+	"\achanges\x18e \x01(\v2\x17.lockcell.v1.ChangeListH\x00R\achanges\x12R\n" +
+	"\x12history_retentions\x18f \x01(\v2!.lockcell.v1.HistoryRetentionListH\x00R\x11historyRetentions\x12^\n" +
+	"\x16administrative_changes\x18g \x01(\v2%.lockcell.v1.AdministrativeChangeListH\x00R\x15administrativeChangesB\b\n" +
 	"\x06result\"\xb2\x01\n" +
 	"\x06Timing\x12\x1b\n" +
 	"\tsocket_us\x18\x01 \x01(\rR\bsocketUs\x12\x19\n" +
@@ -9787,17 +11063,19 @@ const file_client_proto_rawDesc = "" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12'\n" +
 	"\x0fcreate_revision\x18\x03 \x01(\x04R\x0ecreateRevision\x12'\n" +
 	"\x0fmodify_revision\x18\x04 \x01(\x04R\x0emodifyRevision\x120\n" +
-	"\x14ephemeral_session_id\x18\x05 \x01(\x04R\x12ephemeralSessionId\"k\n" +
+	"\x14ephemeral_session_id\x18\x05 \x01(\x04R\x12ephemeralSessionId\"\x8f\x01\n" +
 	"\aGetFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rmetadata_only\x18\x02 \x01(\bR\fmetadataOnly\x12'\n" +
-	"\x0fcached_revision\x18\x03 \x01(\x04R\x0ecachedRevision\"n\n" +
+	"\x0fcached_revision\x18\x03 \x01(\x04R\x0ecachedRevision\x12\"\n" +
+	"\x02at\x18\x04 \x01(\v2\x12.lockcell.v1.PointR\x02at\"n\n" +
 	"\x04File\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.lockcell.v1.FileInfoR\x04info\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12!\n" +
-	"\fnot_modified\x18\x03 \x01(\bR\vnotModified\" \n" +
+	"\fnot_modified\x18\x03 \x01(\bR\vnotModified\"D\n" +
 	"\bGetFiles\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"8\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\"\n" +
+	"\x02at\x18\x02 \x01(\v2\x12.lockcell.v1.PointR\x02at\"8\n" +
 	"\bFileList\x12,\n" +
 	"\x05files\x18\x01 \x03(\v2\x16.lockcell.v1.FileEntryR\x05files\"d\n" +
 	"\tFileEntry\x12\x12\n" +
@@ -9817,20 +11095,107 @@ const file_client_proto_rawDesc = "" +
 	"TreeCursor\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0ftarget_revision\x18\x02 \x01(\x04R\x0etargetRevision\x12\x1b\n" +
-	"\tnext_path\x18\x03 \x01(\tR\bnextPath\"}\n" +
+	"\tnext_path\x18\x03 \x01(\tR\bnextPath\"\xa1\x01\n" +
 	"\rListDirectory\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1c\n" +
-	"\trecursive\x18\x04 \x01(\bR\trecursive\"j\n" +
+	"\trecursive\x18\x04 \x01(\bR\trecursive\x12\"\n" +
+	"\x02at\x18\x05 \x01(\v2\x12.lockcell.v1.PointR\x02at\"j\n" +
 	"\tDirectory\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.lockcell.v1.DirectoryEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"r\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12)\n" +
-	"\x04info\x18\x03 \x01(\v2\x15.lockcell.v1.FileInfoR\x04info\"T\n" +
+	"\x04info\x18\x03 \x01(\v2\x15.lockcell.v1.FileInfoR\x04info\"n\n" +
+	"\x05Point\x12\x1c\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x12\"\n" +
+	"\ftime_unix_us\x18\x02 \x01(\x03H\x00R\n" +
+	"timeUnixUs\x12\x17\n" +
+	"\x06age_us\x18\x03 \x01(\x04H\x00R\x05ageUsB\n" +
+	"\n" +
+	"\bposition\"|\n" +
+	"\fListVersions\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\rR\bpageSize\"\xc3\x01\n" +
+	"\vVersionList\x124\n" +
+	"\bversions\x18\x01 \x03(\v2\x18.lockcell.v1.FileVersionR\bversions\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
+	"\x0foldest_revision\x18\x03 \x01(\x04R\x0eoldestRevision\x12-\n" +
+	"\x13oldest_time_unix_us\x18\x04 \x01(\x03R\x10oldestTimeUnixUs\"\xda\x01\n" +
+	"\vFileVersion\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12 \n" +
+	"\ftime_unix_us\x18\x03 \x01(\x03R\n" +
+	"timeUnixUs\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\x12+\n" +
+	"\x04type\x18\x05 \x01(\x0e2\x17.lockcell.v1.Event.TypeR\x04type\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\xc7\x01\n" +
+	"\vListChanges\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\x12&\n" +
+	"\x04from\x18\x03 \x01(\v2\x12.lockcell.v1.PointR\x04from\x12\"\n" +
+	"\x02to\x18\x04 \x01(\v2\x12.lockcell.v1.PointR\x02to\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x06 \x01(\rR\bpageSize\"\xad\x01\n" +
+	"\n" +
+	"ChangeList\x121\n" +
+	"\achanges\x18\x01 \x03(\v2\x17.lockcell.v1.FileChangeR\achanges\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12#\n" +
+	"\rfrom_revision\x18\x03 \x01(\x04R\ffromRevision\x12\x1f\n" +
+	"\vto_revision\x18\x04 \x01(\x04R\n" +
+	"toRevision\"r\n" +
+	"\n" +
+	"FileChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12)\n" +
+	"\x04from\x18\x02 \x01(\v2\x15.lockcell.v1.FileInfoR\x04from\x12%\n" +
+	"\x02to\x18\x03 \x01(\v2\x15.lockcell.v1.FileInfoR\x02to\"\xb6\x01\n" +
+	"\x13SetHistoryRetention\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12.\n" +
+	"\x10duration_seconds\x18\x02 \x01(\x04H\x00R\x0fdurationSeconds\x88\x01\x01\x12 \n" +
+	"\tmax_bytes\x18\x03 \x01(\x04H\x01R\bmaxBytes\x88\x01\x01\x12\x16\n" +
+	"\x06remove\x18\x04 \x01(\bR\x06removeB\x13\n" +
+	"\x11_duration_secondsB\f\n" +
+	"\n" +
+	"_max_bytes\"@\n" +
+	"\fPurgeHistory\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\"\x17\n" +
+	"\x15ListHistoryRetentions\"U\n" +
+	"\x14HistoryRetentionList\x12=\n" +
+	"\n" +
+	"retentions\x18\x01 \x03(\v2\x1d.lockcell.v1.HistoryRetentionR\n" +
+	"retentions\"\x91\x01\n" +
+	"\x10HistoryRetention\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12)\n" +
+	"\x10duration_seconds\x18\x02 \x01(\x04R\x0fdurationSeconds\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"W\n" +
+	"\x19ListAdministrativeChanges\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"\x7f\n" +
+	"\x18AdministrativeChangeList\x12;\n" +
+	"\achanges\x18\x01 \x03(\v2!.lockcell.v1.AdministrativeChangeR\achanges\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa8\x02\n" +
+	"\x14AdministrativeChange\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12 \n" +
+	"\ftime_unix_us\x18\x03 \x01(\x03R\n" +
+	"timeUnixUs\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\x12\x1c\n" +
+	"\toperation\x18\x05 \x01(\tR\toperation\x12H\n" +
+	"\targuments\x18\x06 \x03(\v2*.lockcell.v1.AdministrativeChange.ArgumentR\targuments\x1a4\n" +
+	"\bArgument\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
 	"\rCreateSession\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -10455,127 +11820,143 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
 var file_client_proto_goTypes = []any{
-	(Code)(0),                   // 0: lockcell.v1.Code
-	(LockMode)(0),               // 1: lockcell.v1.LockMode
-	(ConditionSeverity)(0),      // 2: lockcell.v1.ConditionSeverity
-	(Condition_Kind)(0),         // 3: lockcell.v1.Condition.Kind
-	(FileOperation_Kind)(0),     // 4: lockcell.v1.FileOperation.Kind
-	(Event_Type)(0),             // 5: lockcell.v1.Event.Type
-	(Event_Cause)(0),            // 6: lockcell.v1.Event.Cause
-	(ChangeGroup_Action)(0),     // 7: lockcell.v1.ChangeGroup.Action
-	(ShardAssignment_Action)(0), // 8: lockcell.v1.ShardAssignment.Action
-	(ListShards_Filter)(0),      // 9: lockcell.v1.ListShards.Filter
-	(ShardOwner_State)(0),       // 10: lockcell.v1.ShardOwner.State
-	(Administer_Action)(0),      // 11: lockcell.v1.Administer.Action
-	(*ClientHello)(nil),         // 12: lockcell.v1.ClientHello
-	(*ServerHello)(nil),         // 13: lockcell.v1.ServerHello
-	(*MemberDirectory)(nil),     // 14: lockcell.v1.MemberDirectory
-	(*MemberAddresses)(nil),     // 15: lockcell.v1.MemberAddresses
-	(*Credit)(nil),              // 16: lockcell.v1.Credit
-	(*GatewayStatus)(nil),       // 17: lockcell.v1.GatewayStatus
-	(*Request)(nil),             // 18: lockcell.v1.Request
-	(*RequestId)(nil),           // 19: lockcell.v1.RequestId
-	(*Response)(nil),            // 20: lockcell.v1.Response
-	(*Timing)(nil),              // 21: lockcell.v1.Timing
-	(*Error)(nil),               // 22: lockcell.v1.Error
-	(*Transaction)(nil),         // 23: lockcell.v1.Transaction
-	(*Condition)(nil),           // 24: lockcell.v1.Condition
-	(*FileGuard)(nil),           // 25: lockcell.v1.FileGuard
-	(*FileOperation)(nil),       // 26: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),   // 27: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),            // 28: lockcell.v1.FileInfo
-	(*GetFile)(nil),             // 29: lockcell.v1.GetFile
-	(*File)(nil),                // 30: lockcell.v1.File
-	(*GetFiles)(nil),            // 31: lockcell.v1.GetFiles
-	(*FileList)(nil),            // 32: lockcell.v1.FileList
-	(*FileEntry)(nil),           // 33: lockcell.v1.FileEntry
-	(*ReadTree)(nil),            // 34: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),          // 35: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),          // 36: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),       // 37: lockcell.v1.ListDirectory
-	(*Directory)(nil),           // 38: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),      // 39: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),       // 40: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),       // 41: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),         // 42: lockcell.v1.RenewResult
-	(*CloseSession)(nil),        // 43: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),       // 44: lockcell.v1.RevokeSession
-	(*GetSession)(nil),          // 45: lockcell.v1.GetSession
-	(*ListSessions)(nil),        // 46: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),         // 47: lockcell.v1.SessionInfo
-	(*SessionList)(nil),         // 48: lockcell.v1.SessionList
-	(*Acquire)(nil),             // 49: lockcell.v1.Acquire
-	(*AcquireAttempt)(nil),      // 50: lockcell.v1.AcquireAttempt
-	(*AcquireResult)(nil),       // 51: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),            // 52: lockcell.v1.WaitLock
-	(*Release)(nil),             // 53: lockcell.v1.Release
-	(*CancelAcquire)(nil),       // 54: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),             // 55: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),      // 56: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),            // 57: lockcell.v1.LockInfo
-	(*LockClaim)(nil),           // 58: lockcell.v1.LockClaim
-	(*ListLocks)(nil),           // 59: lockcell.v1.ListLocks
-	(*LockList)(nil),            // 60: lockcell.v1.LockList
-	(*GetLockHistory)(nil),      // 61: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),         // 62: lockcell.v1.LockHistory
-	(*Watch)(nil),               // 63: lockcell.v1.Watch
-	(*WatchBatch)(nil),          // 64: lockcell.v1.WatchBatch
-	(*Event)(nil),               // 65: lockcell.v1.Event
-	(*GroupSettings)(nil),       // 66: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),         // 67: lockcell.v1.ChangeGroup
-	(*ShardCost)(nil),           // 68: lockcell.v1.ShardCost
-	(*JoinGroup)(nil),           // 69: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),          // 70: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),       // 71: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),          // 72: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil),  // 73: lockcell.v1.ReportShardFailure
-	(*ReportPreparations)(nil),  // 74: lockcell.v1.ReportPreparations
-	(*ShardPreparation)(nil),    // 75: lockcell.v1.ShardPreparation
-	(*AssignShards)(nil),        // 76: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),     // 77: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),          // 78: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),          // 79: lockcell.v1.ListGroups
-	(*GroupList)(nil),           // 80: lockcell.v1.GroupList
-	(*GroupInfo)(nil),           // 81: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),            // 82: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),         // 83: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),            // 84: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),          // 85: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),          // 86: lockcell.v1.ListShards
-	(*ShardList)(nil),           // 87: lockcell.v1.ShardList
-	(*ShardOwner)(nil),          // 88: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),     // 89: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),        // 90: lockcell.v1.WorkerShards
-	(*Ping)(nil),                // 91: lockcell.v1.Ping
-	(*CancelCall)(nil),          // 92: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),       // 93: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),             // 94: lockcell.v1.AclRule
-	(*SetAcl)(nil),              // 95: lockcell.v1.SetAcl
-	(*ListAcls)(nil),            // 96: lockcell.v1.ListAcls
-	(*AclList)(nil),             // 97: lockcell.v1.AclList
-	(*Limits)(nil),              // 98: lockcell.v1.Limits
-	(*SetLimits)(nil),           // 99: lockcell.v1.SetLimits
-	(*SetQuota)(nil),            // 100: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),          // 101: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),           // 102: lockcell.v1.QuotaList
-	(*Quota)(nil),               // 103: lockcell.v1.Quota
-	(*GetUsage)(nil),            // 104: lockcell.v1.GetUsage
-	(*Usage)(nil),               // 105: lockcell.v1.Usage
-	(*GetStatus)(nil),           // 106: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),      // 107: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),         // 108: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),          // 109: lockcell.v1.Administer
-	(*GetTraffic)(nil),          // 110: lockcell.v1.GetTraffic
-	(*Traffic)(nil),             // 111: lockcell.v1.Traffic
-	(*TrafficRow)(nil),          // 112: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),          // 113: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),         // 114: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),       // 115: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),     // 116: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),        // 117: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),      // 118: lockcell.v1.ElectionTiming
+	(Code)(0),                             // 0: lockcell.v1.Code
+	(LockMode)(0),                         // 1: lockcell.v1.LockMode
+	(ConditionSeverity)(0),                // 2: lockcell.v1.ConditionSeverity
+	(Condition_Kind)(0),                   // 3: lockcell.v1.Condition.Kind
+	(FileOperation_Kind)(0),               // 4: lockcell.v1.FileOperation.Kind
+	(Event_Type)(0),                       // 5: lockcell.v1.Event.Type
+	(Event_Cause)(0),                      // 6: lockcell.v1.Event.Cause
+	(ChangeGroup_Action)(0),               // 7: lockcell.v1.ChangeGroup.Action
+	(ShardAssignment_Action)(0),           // 8: lockcell.v1.ShardAssignment.Action
+	(ListShards_Filter)(0),                // 9: lockcell.v1.ListShards.Filter
+	(ShardOwner_State)(0),                 // 10: lockcell.v1.ShardOwner.State
+	(Administer_Action)(0),                // 11: lockcell.v1.Administer.Action
+	(*ClientHello)(nil),                   // 12: lockcell.v1.ClientHello
+	(*ServerHello)(nil),                   // 13: lockcell.v1.ServerHello
+	(*MemberDirectory)(nil),               // 14: lockcell.v1.MemberDirectory
+	(*MemberAddresses)(nil),               // 15: lockcell.v1.MemberAddresses
+	(*Credit)(nil),                        // 16: lockcell.v1.Credit
+	(*GatewayStatus)(nil),                 // 17: lockcell.v1.GatewayStatus
+	(*Request)(nil),                       // 18: lockcell.v1.Request
+	(*RequestId)(nil),                     // 19: lockcell.v1.RequestId
+	(*Response)(nil),                      // 20: lockcell.v1.Response
+	(*Timing)(nil),                        // 21: lockcell.v1.Timing
+	(*Error)(nil),                         // 22: lockcell.v1.Error
+	(*Transaction)(nil),                   // 23: lockcell.v1.Transaction
+	(*Condition)(nil),                     // 24: lockcell.v1.Condition
+	(*FileGuard)(nil),                     // 25: lockcell.v1.FileGuard
+	(*FileOperation)(nil),                 // 26: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),             // 27: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),                      // 28: lockcell.v1.FileInfo
+	(*GetFile)(nil),                       // 29: lockcell.v1.GetFile
+	(*File)(nil),                          // 30: lockcell.v1.File
+	(*GetFiles)(nil),                      // 31: lockcell.v1.GetFiles
+	(*FileList)(nil),                      // 32: lockcell.v1.FileList
+	(*FileEntry)(nil),                     // 33: lockcell.v1.FileEntry
+	(*ReadTree)(nil),                      // 34: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),                    // 35: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),                    // 36: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),                 // 37: lockcell.v1.ListDirectory
+	(*Directory)(nil),                     // 38: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),                // 39: lockcell.v1.DirectoryEntry
+	(*Point)(nil),                         // 40: lockcell.v1.Point
+	(*ListVersions)(nil),                  // 41: lockcell.v1.ListVersions
+	(*VersionList)(nil),                   // 42: lockcell.v1.VersionList
+	(*FileVersion)(nil),                   // 43: lockcell.v1.FileVersion
+	(*ListChanges)(nil),                   // 44: lockcell.v1.ListChanges
+	(*ChangeList)(nil),                    // 45: lockcell.v1.ChangeList
+	(*FileChange)(nil),                    // 46: lockcell.v1.FileChange
+	(*SetHistoryRetention)(nil),           // 47: lockcell.v1.SetHistoryRetention
+	(*PurgeHistory)(nil),                  // 48: lockcell.v1.PurgeHistory
+	(*ListHistoryRetentions)(nil),         // 49: lockcell.v1.ListHistoryRetentions
+	(*HistoryRetentionList)(nil),          // 50: lockcell.v1.HistoryRetentionList
+	(*HistoryRetention)(nil),              // 51: lockcell.v1.HistoryRetention
+	(*ListAdministrativeChanges)(nil),     // 52: lockcell.v1.ListAdministrativeChanges
+	(*AdministrativeChangeList)(nil),      // 53: lockcell.v1.AdministrativeChangeList
+	(*AdministrativeChange)(nil),          // 54: lockcell.v1.AdministrativeChange
+	(*CreateSession)(nil),                 // 55: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),                 // 56: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),                   // 57: lockcell.v1.RenewResult
+	(*CloseSession)(nil),                  // 58: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),                 // 59: lockcell.v1.RevokeSession
+	(*GetSession)(nil),                    // 60: lockcell.v1.GetSession
+	(*ListSessions)(nil),                  // 61: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),                   // 62: lockcell.v1.SessionInfo
+	(*SessionList)(nil),                   // 63: lockcell.v1.SessionList
+	(*Acquire)(nil),                       // 64: lockcell.v1.Acquire
+	(*AcquireAttempt)(nil),                // 65: lockcell.v1.AcquireAttempt
+	(*AcquireResult)(nil),                 // 66: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),                      // 67: lockcell.v1.WaitLock
+	(*Release)(nil),                       // 68: lockcell.v1.Release
+	(*CancelAcquire)(nil),                 // 69: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),                       // 70: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),                // 71: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),                      // 72: lockcell.v1.LockInfo
+	(*LockClaim)(nil),                     // 73: lockcell.v1.LockClaim
+	(*ListLocks)(nil),                     // 74: lockcell.v1.ListLocks
+	(*LockList)(nil),                      // 75: lockcell.v1.LockList
+	(*GetLockHistory)(nil),                // 76: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),                   // 77: lockcell.v1.LockHistory
+	(*Watch)(nil),                         // 78: lockcell.v1.Watch
+	(*WatchBatch)(nil),                    // 79: lockcell.v1.WatchBatch
+	(*Event)(nil),                         // 80: lockcell.v1.Event
+	(*GroupSettings)(nil),                 // 81: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),                   // 82: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),                     // 83: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),                     // 84: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),                    // 85: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),                 // 86: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),                    // 87: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),            // 88: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),            // 89: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),              // 90: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),                  // 91: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),               // 92: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),                    // 93: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),                    // 94: lockcell.v1.ListGroups
+	(*GroupList)(nil),                     // 95: lockcell.v1.GroupList
+	(*GroupInfo)(nil),                     // 96: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),                      // 97: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),                   // 98: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),                      // 99: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),                    // 100: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),                    // 101: lockcell.v1.ListShards
+	(*ShardList)(nil),                     // 102: lockcell.v1.ShardList
+	(*ShardOwner)(nil),                    // 103: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),               // 104: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),                  // 105: lockcell.v1.WorkerShards
+	(*Ping)(nil),                          // 106: lockcell.v1.Ping
+	(*CancelCall)(nil),                    // 107: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),                 // 108: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),                       // 109: lockcell.v1.AclRule
+	(*SetAcl)(nil),                        // 110: lockcell.v1.SetAcl
+	(*ListAcls)(nil),                      // 111: lockcell.v1.ListAcls
+	(*AclList)(nil),                       // 112: lockcell.v1.AclList
+	(*Limits)(nil),                        // 113: lockcell.v1.Limits
+	(*SetLimits)(nil),                     // 114: lockcell.v1.SetLimits
+	(*SetQuota)(nil),                      // 115: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),                    // 116: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),                     // 117: lockcell.v1.QuotaList
+	(*Quota)(nil),                         // 118: lockcell.v1.Quota
+	(*GetUsage)(nil),                      // 119: lockcell.v1.GetUsage
+	(*Usage)(nil),                         // 120: lockcell.v1.Usage
+	(*GetStatus)(nil),                     // 121: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),                // 122: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),                   // 123: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),                    // 124: lockcell.v1.Administer
+	(*GetTraffic)(nil),                    // 125: lockcell.v1.GetTraffic
+	(*Traffic)(nil),                       // 126: lockcell.v1.Traffic
+	(*TrafficRow)(nil),                    // 127: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),                    // 128: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),                   // 129: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),                 // 130: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),               // 131: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),                  // 132: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),                // 133: lockcell.v1.ElectionTiming
+	(*AdministrativeChange_Argument)(nil), // 134: lockcell.v1.AdministrativeChange.Argument
 }
 var file_client_proto_depIdxs = []int32{
 	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -10585,151 +11966,174 @@ var file_client_proto_depIdxs = []int32{
 	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
 	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
 	25,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
-	50,  // 7: lockcell.v1.Request.acquire_attempt:type_name -> lockcell.v1.AcquireAttempt
+	65,  // 7: lockcell.v1.Request.acquire_attempt:type_name -> lockcell.v1.AcquireAttempt
 	23,  // 8: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	49,  // 9: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	53,  // 10: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	41,  // 11: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	54,  // 12: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	40,  // 13: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	43,  // 14: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	44,  // 15: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	95,  // 16: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	99,  // 17: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	67,  // 18: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	69,  // 19: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	70,  // 20: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	71,  // 21: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	73,  // 22: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	76,  // 23: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	74,  // 24: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
-	100, // 25: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	29,  // 26: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	37,  // 27: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	55,  // 28: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	56,  // 29: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	59,  // 30: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	61,  // 31: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	46,  // 32: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	45,  // 33: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	96,  // 34: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	104, // 35: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	31,  // 36: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	34,  // 37: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	79,  // 38: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	82,  // 39: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	86,  // 40: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	89,  // 41: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	101, // 42: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	52,  // 43: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	63,  // 44: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	91,  // 45: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	92,  // 46: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	106, // 47: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	93,  // 48: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	107, // 49: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	109, // 50: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	113, // 51: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	108, // 52: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	110, // 53: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	22,  // 54: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	16,  // 55: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	14,  // 56: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	21,  // 57: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
-	27,  // 58: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	51,  // 59: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	42,  // 60: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	47,  // 61: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	30,  // 62: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	38,  // 63: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	57,  // 64: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	64,  // 65: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	17,  // 66: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	60,  // 67: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	62,  // 68: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	48,  // 69: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	97,  // 70: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	105, // 71: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	115, // 72: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	114, // 73: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	32,  // 74: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	35,  // 75: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	80,  // 76: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	83,  // 77: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	87,  // 78: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	90,  // 79: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	111, // 80: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	102, // 81: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 82: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	24,  // 83: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	26,  // 84: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 85: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 86: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	28,  // 87: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	28,  // 88: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	33,  // 89: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	28,  // 90: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	36,  // 91: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	33,  // 92: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	36,  // 93: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	39,  // 94: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	28,  // 95: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	47,  // 96: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 97: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	19,  // 98: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	19,  // 99: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
-	58,  // 100: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	58,  // 101: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 102: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	57,  // 103: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	65,  // 104: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	65,  // 105: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	35,  // 106: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 107: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 108: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 109: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	78,  // 110: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 111: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	66,  // 112: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	68,  // 113: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	66,  // 114: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	72,  // 115: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	75,  // 116: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	77,  // 117: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 118: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 119: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	81,  // 120: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	66,  // 121: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	81,  // 122: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	85,  // 123: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	84,  // 124: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 125: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	88,  // 126: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 127: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 128: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	72,  // 129: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	75,  // 130: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	94,  // 131: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	94,  // 132: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	98,  // 133: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	103, // 134: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	98,  // 135: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 136: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	112, // 137: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	112, // 138: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	112, // 139: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	112, // 140: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	112, // 141: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	112, // 142: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	117, // 143: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	118, // 144: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	116, // 145: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 146: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	64,  // 9: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	68,  // 10: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	56,  // 11: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	69,  // 12: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	55,  // 13: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	58,  // 14: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	59,  // 15: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	110, // 16: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	114, // 17: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	82,  // 18: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	84,  // 19: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	85,  // 20: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	86,  // 21: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	88,  // 22: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	91,  // 23: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	89,  // 24: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	115, // 25: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	47,  // 26: lockcell.v1.Request.set_history_retention:type_name -> lockcell.v1.SetHistoryRetention
+	48,  // 27: lockcell.v1.Request.purge_history:type_name -> lockcell.v1.PurgeHistory
+	29,  // 28: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	37,  // 29: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	70,  // 30: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	71,  // 31: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	74,  // 32: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	76,  // 33: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	61,  // 34: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	60,  // 35: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	111, // 36: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	119, // 37: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	31,  // 38: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	34,  // 39: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	94,  // 40: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	97,  // 41: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	101, // 42: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	104, // 43: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	116, // 44: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	41,  // 45: lockcell.v1.Request.list_versions:type_name -> lockcell.v1.ListVersions
+	44,  // 46: lockcell.v1.Request.list_changes:type_name -> lockcell.v1.ListChanges
+	49,  // 47: lockcell.v1.Request.list_history_retentions:type_name -> lockcell.v1.ListHistoryRetentions
+	52,  // 48: lockcell.v1.Request.list_administrative_changes:type_name -> lockcell.v1.ListAdministrativeChanges
+	67,  // 49: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	78,  // 50: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	106, // 51: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	107, // 52: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	121, // 53: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	108, // 54: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	122, // 55: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	124, // 56: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	128, // 57: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	123, // 58: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	125, // 59: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	22,  // 60: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	16,  // 61: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	14,  // 62: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	21,  // 63: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
+	27,  // 64: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	66,  // 65: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	57,  // 66: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	62,  // 67: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	30,  // 68: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	38,  // 69: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	72,  // 70: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	79,  // 71: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	17,  // 72: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	75,  // 73: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	77,  // 74: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	63,  // 75: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	112, // 76: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	120, // 77: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	130, // 78: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	129, // 79: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	32,  // 80: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	35,  // 81: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	95,  // 82: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	98,  // 83: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	102, // 84: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	105, // 85: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	126, // 86: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	117, // 87: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	42,  // 88: lockcell.v1.Response.versions:type_name -> lockcell.v1.VersionList
+	45,  // 89: lockcell.v1.Response.changes:type_name -> lockcell.v1.ChangeList
+	50,  // 90: lockcell.v1.Response.history_retentions:type_name -> lockcell.v1.HistoryRetentionList
+	53,  // 91: lockcell.v1.Response.administrative_changes:type_name -> lockcell.v1.AdministrativeChangeList
+	0,   // 92: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	24,  // 93: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	26,  // 94: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 95: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 96: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	28,  // 97: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	40,  // 98: lockcell.v1.GetFile.at:type_name -> lockcell.v1.Point
+	28,  // 99: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	40,  // 100: lockcell.v1.GetFiles.at:type_name -> lockcell.v1.Point
+	33,  // 101: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	28,  // 102: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	36,  // 103: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	33,  // 104: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	36,  // 105: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	40,  // 106: lockcell.v1.ListDirectory.at:type_name -> lockcell.v1.Point
+	39,  // 107: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	28,  // 108: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	43,  // 109: lockcell.v1.VersionList.versions:type_name -> lockcell.v1.FileVersion
+	5,   // 110: lockcell.v1.FileVersion.type:type_name -> lockcell.v1.Event.Type
+	40,  // 111: lockcell.v1.ListChanges.from:type_name -> lockcell.v1.Point
+	40,  // 112: lockcell.v1.ListChanges.to:type_name -> lockcell.v1.Point
+	46,  // 113: lockcell.v1.ChangeList.changes:type_name -> lockcell.v1.FileChange
+	28,  // 114: lockcell.v1.FileChange.from:type_name -> lockcell.v1.FileInfo
+	28,  // 115: lockcell.v1.FileChange.to:type_name -> lockcell.v1.FileInfo
+	51,  // 116: lockcell.v1.HistoryRetentionList.retentions:type_name -> lockcell.v1.HistoryRetention
+	54,  // 117: lockcell.v1.AdministrativeChangeList.changes:type_name -> lockcell.v1.AdministrativeChange
+	134, // 118: lockcell.v1.AdministrativeChange.arguments:type_name -> lockcell.v1.AdministrativeChange.Argument
+	62,  // 119: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 120: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	19,  // 121: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	19,  // 122: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	73,  // 123: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	73,  // 124: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 125: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	72,  // 126: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	80,  // 127: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	80,  // 128: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	35,  // 129: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 130: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 131: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 132: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	93,  // 133: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 134: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	81,  // 135: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	83,  // 136: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	81,  // 137: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	87,  // 138: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	90,  // 139: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	92,  // 140: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 141: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 142: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	96,  // 143: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	81,  // 144: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	96,  // 145: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	100, // 146: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	99,  // 147: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 148: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	103, // 149: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 150: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 151: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	87,  // 152: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	90,  // 153: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	109, // 154: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	109, // 155: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	113, // 156: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	118, // 157: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	113, // 158: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 159: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	127, // 160: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	127, // 161: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	127, // 162: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	127, // 163: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	127, // 164: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	127, // 165: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	132, // 166: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	133, // 167: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	131, // 168: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 169: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	170, // [170:170] is the sub-list for method output_type
+	170, // [170:170] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -10756,6 +12160,8 @@ func file_client_proto_init() {
 		(*Request_AssignShards)(nil),
 		(*Request_ReportPreparations)(nil),
 		(*Request_SetQuota)(nil),
+		(*Request_SetHistoryRetention)(nil),
+		(*Request_PurgeHistory)(nil),
 		(*Request_GetFile)(nil),
 		(*Request_ListDirectory)(nil),
 		(*Request_GetLock)(nil),
@@ -10773,6 +12179,10 @@ func file_client_proto_init() {
 		(*Request_ListShards)(nil),
 		(*Request_GetWorkerShards)(nil),
 		(*Request_ListQuotas)(nil),
+		(*Request_ListVersions)(nil),
+		(*Request_ListChanges)(nil),
+		(*Request_ListHistoryRetentions)(nil),
+		(*Request_ListAdministrativeChanges)(nil),
 		(*Request_WaitLock)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Ping)(nil),
@@ -10810,16 +12220,26 @@ func file_client_proto_init() {
 		(*Response_WorkerShards)(nil),
 		(*Response_Traffic)(nil),
 		(*Response_Quotas)(nil),
+		(*Response_Versions)(nil),
+		(*Response_Changes)(nil),
+		(*Response_HistoryRetentions)(nil),
+		(*Response_AdministrativeChanges)(nil),
 	}
-	file_client_proto_msgTypes[54].OneofWrappers = []any{}
-	file_client_proto_msgTypes[88].OneofWrappers = []any{}
+	file_client_proto_msgTypes[28].OneofWrappers = []any{
+		(*Point_Revision)(nil),
+		(*Point_TimeUnixUs)(nil),
+		(*Point_AgeUs)(nil),
+	}
+	file_client_proto_msgTypes[35].OneofWrappers = []any{}
+	file_client_proto_msgTypes[69].OneofWrappers = []any{}
+	file_client_proto_msgTypes[103].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   107,
+			NumMessages:   123,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

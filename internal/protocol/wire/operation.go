@@ -65,6 +65,21 @@ func (r *Request) Describe() Operation {
 		return Operation{"set_limits", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	case *Request_SetQuota:
 		return Operation{"set_quota", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
+	case *Request_SetHistoryRetention:
+		return Operation{"set_history_retention", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
+	case *Request_PurgeHistory:
+		path := o.PurgeHistory.GetPath()
+		return Operation{"purge_history", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, path}
+	case *Request_ListVersions:
+		path := o.ListVersions.GetPath()
+		return Operation{"list_versions", ClassRead, LaneGeneral, CostScan, PermissionReadHistory, path}
+	case *Request_ListChanges:
+		path := o.ListChanges.GetPath()
+		return Operation{"list_changes", ClassRead, LaneGeneral, CostScan, PermissionReadHistory, path}
+	case *Request_ListHistoryRetentions:
+		return Operation{"list_history_retentions", ClassRead, LaneGeneral, CostScan, 0, ""}
+	case *Request_ListAdministrativeChanges:
+		return Operation{"list_administrative_changes", ClassRead, LaneGeneral, CostScan, PermissionAdmin, "/"}
 	case *Request_ChangeGroup:
 		return Operation{"change_group", ClassMutation, LaneGeneral, CostPoint, PermissionWrite, o.ChangeGroup.GetPath()}
 	case *Request_JoinGroup:
@@ -80,13 +95,17 @@ func (r *Request) Describe() Operation {
 	case *Request_AssignShards:
 		return Operation{"assign_shards", ClassMutation, LaneReleases, CostPoint, PermissionAdmin, "/"}
 	case *Request_GetFile:
+		if o.GetFile.GetAt() != nil {
+			return Operation{"get_file", ClassRead, LaneGeneral, CostScan, PermissionReadHistory, o.GetFile.Path}
+		}
 		return Operation{"get_file", ClassRead, LaneGeneral, CostPoint, PermissionRead, o.GetFile.GetPath()}
 	case *Request_GetFiles:
 		return Operation{"get_files", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_ReadTree:
 		return Operation{"read_tree", ClassRead, LaneGeneral, CostScan, PermissionRead, o.ReadTree.GetPath()}
 	case *Request_ListDirectory:
-		return Operation{"list_directory", ClassRead, LaneGeneral, CostScan, PermissionRead, o.ListDirectory.GetPath()}
+		permission := o.ListDirectory.GetAt().GetPermission()
+		return Operation{"list_directory", ClassRead, LaneGeneral, CostScan, permission, o.ListDirectory.GetPath()}
 	case *Request_GetLock:
 		return Operation{"get_lock", ClassRead, LaneGeneral, CostPoint, PermissionObserveLock, o.GetLock.GetPath()}
 	case *Request_CheckSequencer:

@@ -22,14 +22,22 @@ var format4Predicates = []func(*Request) bool{
 // CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log
 // whose rules would ignore that feature.
 func (r *Request) CheckStateFormat(format uint32) *Error {
+	if format < StateFormat6 && (r.IsHistoryChange() || r.IsHistoryRead()) {
+		return NewStateFormatError(Code_UNAVAILABLE, StateFormat6)
+	}
 	if format >= StateFormat4 {
 		return nil
 	}
 	for _, usesFeature := range format4Predicates {
 		if usesFeature(r) {
-			return NewError(Code_UNAVAILABLE,
-				"the request needs state format %d, which the cell adopts once all its members run this release", StateFormat4)
+			return NewStateFormatError(Code_UNAVAILABLE, StateFormat4)
 		}
 	}
 	return nil
+}
+
+// NewStateFormatError refuses a request that needs format.
+func NewStateFormatError(code Code, format uint32) *Error {
+	return NewError(code,
+		"the request needs state format %d, which the cell adopts once all its members run this release", format)
 }

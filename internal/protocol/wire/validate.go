@@ -84,12 +84,15 @@ func validateMutation(r *Request) *Error {
 	if o := r.GetSetQuota(); o != nil {
 		return o.validate()
 	}
+	if r.IsHistoryChange() {
+		return validateHistoryChange(r)
+	}
 	return validateGroupMutation(r)
 }
 
 func validateRead(r *Request) *Error {
 	if o := r.GetGetFile(); o != nil {
-		return cmp.Or(rejectUnknownFields("get_file", o.unknownFields), validateLeafPath(o.Path))
+		return cmp.Or(rejectUnknownFields("get_file", o.unknownFields), validateLeafPath(o.Path), o.At.validate())
 	}
 	if o := r.GetCheckSequencer(); o != nil {
 		return cmp.Or(rejectUnknownFields("check_sequencer", o.unknownFields), validateLeafPath(o.Path),
@@ -122,7 +125,7 @@ func validateRead(r *Request) *Error {
 func validateListing(r *Request) *Error {
 	if o := r.GetListDirectory(); o != nil {
 		return cmp.Or(rejectUnknownFields("list_directory", o.unknownFields), ValidatePath(o.Path),
-			validatePage(o.PageToken, o.PageSize))
+			validatePage(o.PageToken, o.PageSize), o.At.validate())
 	}
 	if o := r.GetListLocks(); o != nil {
 		return cmp.Or(rejectUnknownFields("list_locks", o.unknownFields), ValidatePath(o.Path),
@@ -141,7 +144,7 @@ func validateListing(r *Request) *Error {
 	if o := r.GetListQuotas(); o != nil {
 		return rejectUnknownFields("list_quotas", o.unknownFields)
 	}
-	return validateGroupRead(r)
+	return validateHistoryListing(r)
 }
 
 // The bounds of BatchBoundary.MaxHoldMs at the start of a batch.

@@ -20,7 +20,7 @@ func (g *GetFiles) validate() *Error {
 			return err
 		}
 	}
-	return rejectUnknownFields("get_files", g.unknownFields)
+	return cmp.Or(rejectUnknownFields("get_files", g.unknownFields), g.At.validate())
 }
 
 func (c *TreeCursor) validate(path string) *Error {

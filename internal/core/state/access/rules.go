@@ -92,7 +92,7 @@ func (t *Rules) Authorize(request *wire.Request, caller *logwire.Caller) *wire.E
 	case *wire.Request_CreateSession:
 		return t.requireAnyRule(caller)
 	case *wire.Request_GetFiles:
-		return t.requireAll(caller, operation.GetFiles.Paths, wire.PermissionRead)
+		return t.requireAll(caller, operation.GetFiles.Paths, operation.GetFiles.At.GetPermission())
 	}
 	if operation := request.Describe(); operation.Permission != 0 {
 		return t.Require(caller, operation.Path, operation.Permission)
