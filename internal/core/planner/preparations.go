@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -116,43 +117,47 @@ func (r *round) markSlowPreparations(crashed *worker) {
 	}
 }
 
-// prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
-// a lease in which to prepare. It revokes nothing, because the worker may yet renew.
-//
-// Beyond the first command of a round, a receiver takes consecutive shards up to its share. Those have one owner, so
-// one write and one packet later grant all of them.
-func (r *round) prepareForCrashes() {
-	var receivers *workerHeap
-	var receiver *worker
-	for workerIndex := range r.workers {
-		owner := &r.workers[workerIndex]
-		if !owner.IsUnresponsive || owner.shardCount == 0 {
-			continue
-		}
-		if receivers == nil {
-			r.markStandbyWorkers(owner)
-			r.markSlowPreparations(owner)
-			receivers = r.newReceiverHeap(getCrashReceiverPriority, healthy)
-		}
-		for _, index := range owner.candidates {
-			s := r.getShard(index)
-			if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
+// iterateCrashedShards yields the shards of the unresponsive workers that need a next owner, with their owners.
+func (r *round) iterateCrashedShards() iter.Seq2[*worker, uint32] {
+	return func(yield func(*worker, uint32) bool) {
+		isFirst := true
+		for workerIndex := range r.workers {
+			owner := &r.workers[workerIndex]
+			if !owner.IsUnresponsive || owner.shardCount == 0 {
 				continue
 			}
-			if receiver == nil || !r.canExtendRun(receiver, s) {
-				receivers.push(receiver)
-				receiver = r.popReceiver(receivers, index)
+			if isFirst {
+				r.markStandbyWorkers(owner)
+				r.markSlowPreparations(owner)
+				isFirst = false
 			}
-			if receiver == nil {
-				return
+			for _, index := range owner.candidates {
+				s := r.getShard(index)
+				if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
+					continue
+				}
+				if !yield(owner, index) {
+					return
+				}
 			}
-			r.move(index, owner, receiver, wire.Event_WORKER_UNRESPONSIVE)
 		}
 	}
 }
 
-// canExtendRun reports whether the receiver of the previous assignment may also get s.
-func (r *round) canExtendRun(receiver *worker, s *shard) bool {
-	return len(r.assignments) >= MaxAssignmentsPerPlan && receiver.load+s.getCost() <= receiver.share &&
-		receiver.capacity > 0 && r.claimBudget > 0
+// prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
+// a lease in which to prepare. It revokes nothing, because the worker may yet renew.
+func (r *round) prepareForCrashes() {
+	r.prepareForMassCrash()
+	var receivers *workerHeap
+	for owner, index := range r.iterateCrashedShards() {
+		if receivers == nil {
+			receivers = r.newReceiverHeap(getCrashReceiverPriority, healthy)
+		}
+		receiver := r.popReceiver(receivers, index)
+		if receiver == nil {
+			return
+		}
+		r.move(index, owner, receiver, wire.Event_WORKER_UNRESPONSIVE)
+		receivers.push(receiver)
+	}
 }
