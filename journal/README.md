@@ -113,6 +113,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [atomic-import](atomic-import.md): An import can be one transaction.
 - [mirrors](mirrors.md): A mirror shows only whole revisions.
 - [java-client](java-client.md): The Java client answers a delay with a health check.
+- [python-asyncio](python-asyncio.md): Both Python APIs run the same coroutines.
 - [mirror-directory](mirror-directory.md): A mirror verifies and repairs its directory.
 
 ## HTTP

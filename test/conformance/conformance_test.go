@@ -127,11 +127,11 @@ func (s *subject) matchReply(expected []string, reply string) error {
 // startAdapters passes the addresses and the credentials in the variables LOCKCELL_*. classPath may be empty.
 func startAdapters(t *testing.T, classPath string, environment map[string]string) []*subject {
 	t.Helper()
-	python := exec.CommandContext(t.Context(), celltest.FindProgram(t, "python3"), "-B",
-		"../../clients/python/tests/conformance_adapter.py")
-	subjects := []*subject{
-		{"go", newGoAdapter(t, environment).execute, map[string]string{}},
-		{"python", startProcess(t, python, environment), map[string]string{}},
+	subjects := []*subject{{"go", newGoAdapter(t, environment).execute, map[string]string{}}}
+	for _, name := range []string{"python", "asyncio"} {
+		python := exec.CommandContext(t.Context(), celltest.FindProgram(t, "python3"), "-B",
+			"../../clients/python/tests/conformance_adapter.py", name)
+		subjects = append(subjects, &subject{name, startProcess(t, python, environment), map[string]string{}})
 	}
 	if classPath != "" {
 		java := exec.CommandContext(t.Context(), "java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp",

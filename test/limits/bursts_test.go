@@ -23,7 +23,13 @@ func BenchmarkBursts(b *testing.B) {
 	for _, route := range []struct {
 		name    string
 		prepare burst
-	}{{"go", prepareGoBurst}, {"http", prepareHTTPBurst}, {"python", preparePythonBurst}, {"cli", prepareCLIBurst}} {
+	}{
+		{"go", prepareGoBurst},
+		{"http", prepareHTTPBurst},
+		{"python", newPythonBurst("threads")},
+		{"asyncio", newPythonBurst("asyncio")},
+		{"cli", prepareCLIBurst},
+	} {
 		for _, size := range []struct{ fileCount, contentBytes int }{{20000, 100}, {1000, 256 << 10}} {
 			b.Run(fmt.Sprintf("%s/%d-files-of-%d-bytes", route.name, size.fileCount, size.contentBytes),
 				func(b *testing.B) {
@@ -78,9 +84,15 @@ func prepareHTTPBurst(f *fixture, fileCount int, content []byte) func() {
 	}
 }
 
-func preparePythonBurst(f *fixture, fileCount int, content []byte) func() {
+func newPythonBurst(api string) burst {
+	return func(f *fixture, fileCount int, content []byte) func() {
+		return preparePythonBurst(f, api, fileCount, content)
+	}
+}
+
+func preparePythonBurst(f *fixture, api string, fileCount int, content []byte) func() {
 	command := exec.CommandContext(f.tb.Context(), celltest.FindProgram(f.tb, "python3"), "-B",
-		"../../clients/python/tests/burst.py", f.directory, strconv.Itoa(fileCount))
+		"../../clients/python/tests/burst.py", api, f.directory, strconv.Itoa(fileCount))
 	for _, replica := range f.cell.Replicas {
 		command.Args = append(command.Args, replica.HTTPAddress)
 	}

@@ -1,15 +1,28 @@
-"""Executes the commands of test/conformance, which go_adapter_test.go defines there."""
+"""Executes the commands of test/conformance, which go_adapter_test.go defines there.
 
+With the argument "asyncio" it uses lockcell.aio, and otherwise the threaded API.
+"""
+
+import asyncio
+import contextlib
+import functools
+import inspect
 import os
 import sys
 import threading
-from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import lockcell
+import lockcell.aio
 
 Values = Iterable[object]
+USES_ASYNCIO = sys.argv[1:] == ["asyncio"]
+
+
+async def resolve(result: Any) -> Any:
+    """Return the result of a call of either API."""
+    return await result if inspect.isawaitable(result) else result
 
 
 def parse_options(words: Iterable[str]) -> dict[str, str]:
@@ -24,16 +37,16 @@ class Adapter:
     """Each public method is a command."""
 
     def __init__(self) -> None:
-        self._client: lockcell.Client
+        self._client: Any
         self._objects: dict[str, Any] = {}
-        self._executor = ThreadPoolExecutor()
         self._mutex = threading.Lock()
         self._running: dict[int, object] = {}
 
-    def connect(self, timeout_ms: str) -> None:
+    async def connect(self, timeout_ms: str) -> None:
         files = [os.environ[f"LOCKCELL_TLS_{name}"] for name in ("CA", "CERT", "KEY")]
         credentials = lockcell.Credentials(*files) if all(files) else None
-        self._client = lockcell.Client(credentials=credentials, timeout=int(timeout_ms) / 1000)
+        client_type = lockcell.aio.Client if USES_ASYNCIO else lockcell.Client
+        self._client = client_type(credentials=credentials, timeout=int(timeout_ms) / 1000)
         self._objects[f"client {id(self._client)}"] = self._client
 
     def _parse_write_options(self, words: Iterable[str]) -> dict[str, Any]:
@@ -42,127 +55,147 @@ class Adapter:
             name: parsers.get(name, self._objects.get)(text) for name, text in parse_options(words).items()
         }
 
-    def put(self, path: str, content: str, *options: str) -> Values:
-        return [self._client.put(path, content, **self._parse_write_options(options))]
+    async def put(self, path: str, content: str, *options: str) -> Values:
+        return [(await resolve(self._client.put(path, content, **self._parse_write_options(options))))]
 
-    def get(self, path: str) -> Values:
-        content, revision = vars(self._client.get(path)).values()
+    async def get(self, path: str) -> Values:
+        content, revision = vars(await resolve(self._client.get(path))).values()
         return [content.decode(), revision]
 
-    def delete(self, path: str, *options: str) -> Values:
-        return [self._client.delete(path, **self._parse_write_options(options))]
+    async def delete(self, path: str, *options: str) -> Values:
+        return [(await resolve(self._client.delete(path, **self._parse_write_options(options))))]
 
-    def list(self, path: str) -> Values:
+    async def list(self, path: str) -> Values:
         return [
-            entry.name + "/" * (entry.info is None) for entry in self._client.list_directory(path).entries
+            entry.name + "/" * (entry.info is None)
+            for entry in (await resolve(self._client.list_directory(path))).entries
         ]
 
-    def get_files(self, *paths: str) -> Values:
-        return describe_snapshot(self._client.get_files(paths))
+    async def get_files(self, *paths: str) -> Values:
+        return describe_snapshot(await resolve(self._client.get_files(paths)))
 
-    def move(self, source: str, target: str, content: str) -> Values:
+    async def move(self, source: str, target: str, content: str) -> Values:
         transaction = lockcell.Transaction().require_exists(source).require_absent(target)
-        return [self._client.commit(transaction.delete(source).put(target, content))]
+        return [(await resolve(self._client.commit(transaction.delete(source).put(target, content))))]
 
-    def create_session(self, name: str, lease_ms: str) -> Values:
-        session = self._objects[name] = self._client.create_session(lease=int(lease_ms) / 1000)
+    async def create_session(self, name: str, lease_ms: str) -> Values:
+        session = self._objects[name] = await resolve(self._client.create_session(lease=int(lease_ms) / 1000))
         return [session.id]
 
-    def get_state(self, name: str) -> Values:
+    async def get_state(self, name: str) -> Values:
         return [self._objects[name].state.value]
 
-    def close_session(self, name: str) -> None:
-        self._objects[name].close()
+    async def close_session(self, name: str) -> None:
+        (await resolve(self._objects[name].close()))
 
-    def start_acquire(self, name: str, session: str, path: str, *words: str) -> None:
+    async def start_acquire(self, name: str, session: str, path: str, *words: str) -> None:
         options = parse_options(words)
-        self._objects[f"pending {name}"] = self._executor.submit(
+        acquire = functools.partial(
             self._objects[session].acquire,
             path,
             timeout=int(options["timeout"]) / 1000 if "timeout" in options else None,
             shared="shared" in options,
             value=options.get("value", ""),
         )
-
-    def finish_acquire(self, name: str) -> Values:
-        lock = self._objects[name] = self._objects[f"pending {name}"].result()
-        return [lock.sequencer]
-
-    def acquire(self, name: str, *arguments: str) -> Values:
-        self.start_acquire(name, *arguments)
-        return self.finish_acquire(name)
-
-    def is_valid(self, name: str) -> Values:
-        return [str(self._objects[name].is_valid).lower()]
-
-    def release(self, name: str) -> None:
-        self._objects[name].release()
-
-    def check_sequencer(self, path: str, sequencer: str) -> Values:
-        return [str(self._client.check_sequencer(path, int(sequencer))).lower()]
-
-    def get_lock(self, path: str) -> Values:
-        lock = self._client.get_lock(path)
-        return [len(lock.waiters), *(holder.value.decode() for holder in lock.holders)]
-
-    def watch(self, name: str, path: str, *words: str) -> None:
-        options = parse_options(words)
-        revision = int(options["after"]) if "after" in options else None
-        self._objects[name] = self._client.watch(
-            path, recursive=True, locks="locks" in options, after_revision=revision
+        self._objects[f"pending {name}"] = asyncio.create_task(
+            acquire() if USES_ASYNCIO else asyncio.to_thread(acquire)
         )
 
-    def next_event(self, name: str) -> Values:
-        event = next(self._objects[name])
+    async def finish_acquire(self, name: str) -> Values:
+        lock = self._objects[name] = await self._objects[f"pending {name}"]
+        return [lock.sequencer]
+
+    async def acquire(self, name: str, *arguments: str) -> Values:
+        await self.start_acquire(name, *arguments)
+        return await self.finish_acquire(name)
+
+    async def is_valid(self, name: str) -> Values:
+        return [str(self._objects[name].is_valid).lower()]
+
+    async def release(self, name: str) -> None:
+        (await resolve(self._objects[name].release()))
+
+    async def check_sequencer(self, path: str, sequencer: str) -> Values:
+        return [str(await resolve(self._client.check_sequencer(path, int(sequencer)))).lower()]
+
+    async def get_lock(self, path: str) -> Values:
+        lock = await resolve(self._client.get_lock(path))
+        return [len(lock.waiters), *(holder.value.decode() for holder in lock.holders)]
+
+    async def watch(self, name: str, path: str, *words: str) -> None:
+        options = parse_options(words)
+        revision = int(options["after"]) if "after" in options else None
+        self._objects[name] = await resolve(
+            self._client.watch(path, recursive=True, locks="locks" in options, after_revision=revision)
+        )
+
+    async def next_event(self, name: str) -> Values:
+        event = await anext(self._objects[name]) if USES_ASYNCIO else next(self._objects[name])
         return [event.type, event.path, event.revision]
 
-    def mirror(self, name: str, path: str) -> None:
-        self._objects[name] = self._client.mirror(path)
+    async def mirror(self, name: str, path: str) -> None:
+        self._objects[name] = await resolve(self._client.mirror(path))
 
-    def read_mirror(self, name: str) -> Values:
-        return describe_snapshot(self._objects[name].read())
+    async def read_mirror(self, name: str) -> Values:
+        return describe_snapshot(await resolve(self._objects[name].read()))
 
-    def read_cached(self, name: str) -> Values:
+    async def read_cached(self, name: str) -> Values:
         return describe_snapshot(self._objects[name].read_cached())
 
-    def create_group(self, path: str, shard_count: str) -> None:
-        self._client.create_group(path, int(shard_count), start_delay=0, rebalance_delay=0)
+    async def create_group(self, path: str, shard_count: str) -> None:
+        (await resolve(self._client.create_group(path, int(shard_count), start_delay=0, rebalance_delay=0)))
 
-    def resize_group(self, path: str, shard_count: str) -> None:
-        self._client.resize_group(path, int(shard_count))
+    async def resize_group(self, path: str, shard_count: str) -> None:
+        (await resolve(self._client.resize_group(path, int(shard_count))))
 
-    def _serve_shard(self, shard: lockcell.Shard) -> None:
+    @contextlib.contextmanager
+    def _record_running(self, index: int, sequencer: int) -> Iterator[None]:
         with self._mutex:
-            if self._running.setdefault(shard.index, shard.sequencer) != shard.sequencer:
+            if self._running.setdefault(index, sequencer) != sequencer:
                 self._running[-1] = "overlap"
-        shard.wait_until_stopped()
-        with self._mutex:
-            self._running.pop(shard.index, None)
+        try:
+            yield
+        finally:
+            with self._mutex:
+                self._running.pop(index, None)
 
-    def join_group(self, name: str, path: str, lease_ms: str) -> None:
+    def _serve_on_thread(self, shard: lockcell.Shard) -> None:
+        with self._record_running(shard.index, shard.sequencer):
+            shard.wait_until_stopped()
+
+    async def _serve_in_task(self, shard: lockcell.aio.Shard) -> None:
+        with self._record_running(shard.index, shard.sequencer):
+            await asyncio.Event().wait()  # Only a cancellation ends it.
+
+    async def join_group(self, name: str, path: str, lease_ms: str) -> None:
         lease = int(lease_ms) / 1000
-        self._objects[name] = self._client.join_group(path, self._serve_shard, name=name, lease=lease)
+        handler = self._serve_in_task if USES_ASYNCIO else self._serve_on_thread
+        self._objects[name] = await resolve(self._client.join_group(path, handler, name=name, lease=lease))
 
-    def drain(self, name: str) -> None:
-        self._objects[name].drain()
+    async def drain(self, name: str) -> None:
+        (await resolve(self._objects[name].drain()))
 
-    def list_running(self) -> Values:
+    async def list_running(self) -> Values:
         with self._mutex:
             return [self._running[index] for index in sorted(self._running)]
 
-    def open_table(self, name: str, path: str) -> None:
-        self._objects[name] = self._client.open_shard_table(path)
+    async def open_table(self, name: str, path: str) -> None:
+        self._objects[name] = await resolve(self._client.open_shard_table(path))
 
-    def get_owner(self, name: str, index: str) -> Values:
+    async def get_owner(self, name: str, index: str) -> Values:
         owner = self._objects[name].get_owner(int(index))
         return [owner.worker_name, owner.sequencer, owner.session_id] if owner else []
 
 
-if __name__ == "__main__":
+async def main() -> None:
     adapter = Adapter()
-    for line in sys.stdin:
+    while line := await asyncio.to_thread(sys.stdin.readline):
         command, *command_arguments = line.removesuffix("\n").split("\t")
         try:
-            print("ok", *getattr(adapter, command)(*command_arguments) or (), sep="\t", flush=True)
+            print("ok", *await getattr(adapter, command)(*command_arguments) or (), sep="\t", flush=True)
         except lockcell.LockcellError as error:
             print("error", error.code, sep="\t", flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

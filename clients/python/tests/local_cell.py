@@ -157,7 +157,7 @@ class LocalCell:
 
     def get_current_replica(self, client: lockcell.Client) -> Replica:
         """Return the replica to which `client` sends its next request."""
-        return self.replicas[self.http_addresses.index(client._transport._endpoints[0].address)]
+        return self.replicas[self.http_addresses.index(client._core._transport._endpoints[0].address)]
 
     @contextlib.contextmanager
     def pause_all(self) -> Iterator[None]:

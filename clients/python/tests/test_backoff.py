@@ -7,23 +7,24 @@ import pytest
 from lockcell import UnavailableError
 from lockcell._clock import read_clock
 from lockcell._endpoint import ConnectionOptions, Endpoint
+from lockcell._threaded.runtime import ThreadRuntime, run_blocking
 from lockcell._transport import Transport
 
 
 def test_retry_count_does_not_depend_on_call_count() -> None:
     transport = Transport(
-        [f"127.0.0.1:{port}" for port in range(1, 6)], ConnectionOptions(), 1, 1
+        [f"127.0.0.1:{port}" for port in range(1, 6)], ConnectionOptions(ThreadRuntime()), 1, 1
     )  # Nothing connects.
     call_count, deadline = 20, read_clock() + 0.6
     attempts = []
 
-    def refuse_attempt(endpoint: Endpoint, _timeout: float) -> None:
+    async def refuse_attempt(endpoint: Endpoint, _timeout: float) -> None:
         attempts.append(endpoint)
         raise UnavailableError("the cell has no primary")
 
     def run_call(_index: int) -> None:
         with pytest.raises(UnavailableError):
-            transport.retry(refuse_attempt, deadline)
+            run_blocking(transport.retry(refuse_attempt, deadline))
 
     with ThreadPoolExecutor(call_count) as executor:
         list(executor.map(run_call, range(call_count)))
@@ -35,7 +36,9 @@ def test_retry_count_does_not_depend_on_call_count() -> None:
 def test_client_returns_only_to_a_stopped_replica(
     monkeypatch: pytest.MonkeyPatch, error: Exception, is_restored: bool
 ) -> None:
-    transport = Transport(["127.0.0.1:1", "127.0.0.1:2"], ConnectionOptions(), 1, 1)  # Nothing connects.
+    transport = Transport(
+        ["127.0.0.1:1", "127.0.0.1:2"], ConnectionOptions(ThreadRuntime()), 1, 1
+    )  # Nothing connects.
     first = transport.get_current_endpoint()
     transport.report_failure(first, error)
     monkeypatch.setattr("lockcell._transport.read_clock", lambda: 0)

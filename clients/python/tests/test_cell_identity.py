@@ -11,6 +11,7 @@ from nginx import SHIPPED_CONFIG, start_nginx
 from test_discovery import start_member
 
 import lockcell
+from lockcell._threaded.runtime import run_blocking
 
 
 def start_foreign_replica(cell: LocalCell, binary: str, replaced: Replica) -> Replica:
@@ -34,19 +35,19 @@ def initialize_replica(cell: LocalCell, replica: Replica) -> None:
 
 
 def prefer_address(client: lockcell.Client, address: str) -> None:
-    for endpoint in client._transport._endpoints:
+    for endpoint in client._core._transport._endpoints:
         if endpoint.address != address:
-            client._transport.demote_endpoint(endpoint)
+            client._core._transport.demote_endpoint(endpoint)
 
 
 def test_connection_to_an_uninitialized_replica_leads_to_no_other_cell(cell: LocalCell, binary: str) -> None:
     client = cell.create_client(address=",".join(cell.http_addresses))
     client.put("/a", "")
     foreign = start_foreign_replica(cell, binary, cell.replicas[0])
-    endpoint = client._transport._discovery.configured[0]
+    endpoint = client._core._transport._discovery.configured[0]
     endpoint.close_idle_connections()
     with contextlib.suppress(ConnectionRefusedError):
-        endpoint.fetch_identity(TIMEOUT_SECONDS)
+        run_blocking(endpoint.fetch_identity(TIMEOUT_SECONDS))
     initialize_replica(cell, foreign)
     prefer_address(client, foreign.http_address)
     client.put("/b", "")
@@ -63,12 +64,12 @@ def test_outage_moves_no_client_to_an_unrelated_cell(
     initialize_replica(cell, foreign)
     for replica in cell.replicas[1:]:
         replica.kill()
-    client._transport.timeout = 1
+    client._core._transport.timeout = 1
     with pytest.raises(lockcell.UnavailableError):
         client.put("/a", "")
     with pytest.raises(lockcell.UnavailableError):
         client.watch("/a")
-    client._transport.timeout = TIMEOUT_SECONDS
+    client._core._transport.timeout = TIMEOUT_SECONDS
     assert not cell.create_client(address=foreign.http_address).list_directory("/").entries
     for replica in cell.replicas[1:]:
         replica.start()
@@ -113,7 +114,7 @@ def test_restored_copy_replaces_no_cell_that_still_answers(cell: LocalCell, bina
     copy.command = [data_flag if flag.startswith("--data-dir") else flag for flag in copy.command]
     copy.start()
     initialize_replica(cell, copy)
-    client._transport._discovery.configured[0].close_idle_connections()
+    client._core._transport._discovery.configured[0].close_idle_connections()
     prefer_address(client, copy.http_address)
     assert client.get("/a").content == b"newer"
 
@@ -132,6 +133,6 @@ def test_worker_waits_for_its_access_rule_after_a_restore(
         client.join_group("/group", lockcell.Shard.wait_until_stopped, lease=60) as worker,
     ):
         cell.restore("cell.backup")
-        wait_until(lambda: worker._has_stopped or caplog.text.count("joins group") > 1)
+        wait_until(lambda: worker._core._has_stopped or caplog.text.count("joins group") > 1)
         cell.run_command("acl", "set", "/group", "worker", "read,write,lock")
-        wait_until(lambda: worker._has_stopped or client.get_group("/group").workers)
+        wait_until(lambda: worker._core._has_stopped or client.get_group("/group").workers)

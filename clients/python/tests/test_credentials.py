@@ -46,9 +46,11 @@ def test_refusal_is_final_only_for_the_current_files(tmp_path: Path) -> None:
 
     with (
         mock.patch("lockcell.Credentials._create_context", side_effect=[previous_context, current_context]),
-        mock.patch("lockcell._endpoint.TlsConnection") as create_connection,
+        mock.patch("lockcell._endpoint.Dialer.connect"),
+        mock.patch("lockcell._endpoint.Connection", autospec=True) as create_connection,
     ):
-        create_connection.return_value.request.side_effect = complete_renewal_and_refuse
+        connection = create_connection.return_value
+        connection.send_request.side_effect = complete_renewal_and_refuse
         credentials = lockcell.Credentials(path, path, path)
         path.unlink()
         with (
@@ -56,5 +58,5 @@ def test_refusal_is_final_only_for_the_current_files(tmp_path: Path) -> None:
             pytest.raises(lockcell.UnauthenticatedError),
         ):
             client.get("/a")
-    contexts = [call.kwargs["context"] for call in create_connection.call_args_list]
+    contexts = [call.args[0] for call in connection.start_tls.call_args_list]
     assert contexts == [previous_context, current_context]

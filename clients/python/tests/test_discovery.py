@@ -5,6 +5,7 @@ import os
 import tempfile
 import urllib.request
 from pathlib import Path
+from unittest.mock import AsyncMock
 from urllib.error import HTTPError
 
 import pytest
@@ -45,7 +46,7 @@ def test_endpoints_of_two_cells_are_refused(cell: LocalCell, client: lockcell.Cl
             mixed.put("/a", "")
 
     assert not client.list_directory("/").entries
-    headers = {"Lockcell-Cell-Id": str(client._transport.cell_id)}
+    headers = {"Lockcell-Cell-Id": str(client._core._transport.cell_id)}
     request = urllib.request.Request(f"http://{address}/v1/files/a", b"", headers, method="PUT")
     with pytest.raises(HTTPError, match="503") as refusal:
         urllib.request.urlopen(request)
@@ -76,7 +77,7 @@ def test_client_follows_a_gateway_only_member(
 
     def write_and_list_addresses() -> list[str]:
         assert client.put("/a", "") == next(watch).revision
-        return [endpoint.address for endpoint in client._transport._endpoints]
+        return [endpoint.address for endpoint in client._core._transport._endpoints]
 
     with watch:
         cell.run_command("member", "add", "g1", gateway.peer_address, "--gateway-only")
@@ -95,13 +96,13 @@ def test_discovery_needs_no_second_request(
             identity = json.load(response)
         return sum(bool(member.get("http_address")) for member in identity["members"] if identity["ready"])
 
-    monkeypatch.setattr("lockcell._lease.Lease._run_renewals", lambda _: None)
+    monkeypatch.setattr("lockcell._lease.Lease._run_renewals", AsyncMock())
     wait_until(lambda: count_advertised_members() == len(cell.replicas))
     with (
         lockcell.Client(cell.http_addresses[:1]) as client,
         client.watch("/a") if use == "watch" else client.create_session(lease=60),
     ):
-        wait_until(lambda: len(client._transport._endpoints) > 1)
+        wait_until(lambda: len(client._core._transport._endpoints) > 1)
 
 
 @pytest.mark.parametrize("uses_tls", [True])

@@ -8,6 +8,7 @@ from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
 from lockcell._clock import read_clock
+from lockcell._threaded.runtime import run_blocking
 
 
 def test_counter_and_watch_are_exact_during_failovers(cell: LocalCell, client: lockcell.Client) -> None:
@@ -82,7 +83,7 @@ def test_wait_leaves_a_silent_replica_that_renewals_do_not_use(
         # This acknowledges the waiting acquire, so the wait outlasts its stored result.
         session.acquire("/other").release()
         # An idle connection that the replica has closed has the same effect.
-        client._transport.report_failure(client._transport._endpoints[0], ConnectionResetError())
+        client._core._transport.report_failure(client._core._transport._endpoints[0], ConnectionResetError())
         replica.pause()
         held.release()
         assert client.check_sequencer("/lock", waiter.result(TIMEOUT_SECONDS).sequencer)
@@ -102,7 +103,7 @@ def test_short_lease_survives_a_silent_replica(cell: LocalCell) -> None:
     lease_seconds = 6
     client = cell.create_client(attempt_timeout=lease_seconds)
     primary = cell.wait_for_primary()
-    client._transport._endpoints.sort(key=lambda endpoint: endpoint.address == primary.http_address)
+    client._core._transport._endpoints.sort(key=lambda endpoint: endpoint.address == primary.http_address)
     lock = client.create_session(lease=lease_seconds).acquire("/lock")
     cell.get_current_replica(client).pause()
     time.sleep(1.5 * lease_seconds)
@@ -111,15 +112,15 @@ def test_short_lease_survives_a_silent_replica(cell: LocalCell) -> None:
 
 def test_errors_say_whether_a_write_may_have_taken_effect(cell: LocalCell, client: lockcell.Client) -> None:
     writer = cell.create_client(timeout=1, attempt_timeout=0.1)
-    writer._writer._get_lease(read_clock() + TIMEOUT_SECONDS)
+    run_blocking(writer._core._writer._get_lease(read_clock() + TIMEOUT_SECONDS))
     # Without TLS, a client sends no data to a replica that has never answered. Each one must get a copy.
-    for endpoint in writer._transport._endpoints:
-        with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0):
+    for endpoint in writer._core._transport._endpoints:
+        with run_blocking(endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0)):
             pass
     with cell.pause_all(), pytest.raises(lockcell.OutcomeUnknownError) as unknown:
         writer.put("/a", "once", if_absent=True)
     # Neither a later request of the writer nor its close drops that result.
-    writer._transport.timeout = writer._transport.attempt_timeout = TIMEOUT_SECONDS
+    writer._core._transport.timeout = writer._core._transport.attempt_timeout = TIMEOUT_SECONDS
     writer.put("/b", "")
     writer.close()
     revision = client.put("/a", "once", if_absent=True, request_id=unknown.value.request_id)
@@ -135,13 +136,13 @@ def test_session_needs_no_new_connection_after_a_pause_of_the_cell(cell: LocalCe
     """A process that has enough CPU for its renewals can have too little for a TLS handshake with each."""
     client = cell.create_client(address=cell.http_addresses[0])
     session = client.create_session(lease=60)
-    endpoint = client._transport.get_current_endpoint()
-    with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0) as connection:
+    endpoint = client._core._transport.get_current_endpoint()
+    with run_blocking(endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0)) as connection:
         pass
-    session._lease._renewal_timeout = 0.1
+    session._core._lease._renewal_timeout = 0.1
     with cell.pause_all():
-        session._lease._send_renewal()
-    assert connection.sock is not None
+        run_blocking(session._core._lease._send_renewal())
+    assert not connection.is_closed
     wait_until(endpoint.recover_connections)
-    with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0) as reused:
+    with run_blocking(endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0)) as reused:
         assert reused is connection

@@ -15,7 +15,7 @@ from lockcell import _transport
 from lockcell._clock import read_clock
 from lockcell._membership import Membership
 from lockcell._transport import Request, Response
-from lockcell._watch import _Stream
+from lockcell._watch import Watch, _Stream
 
 GROUP = "/dispatch"
 NO_DELAYS = lockcell.GroupSettings(start_delay=0, rebalance_delay=0)
@@ -114,7 +114,7 @@ def test_handler_stops_without_a_lease_and_resumes(cell: LocalCell, client: lock
         sequencer = shards[-1].sequencer
         # On a busy machine the session may have expired already, with the same effect.
         with contextlib.suppress(subprocess.CalledProcessError):
-            cell.run_command("session", "revoke", str(shards[-1]._lease.session_id))
+            cell.run_command("session", "revoke", str(shards[-1]._core._lease.session_id))
         wait_until(lambda: shards[-1].sequencer > sequencer)
 
 
@@ -166,28 +166,30 @@ def test_worker_joins_again_if_a_read_finds_its_session_expired(
 ) -> None:
     read_grants = Membership._read_grants
 
-    def read_after_expiry(membership: Membership) -> int:
+    async def read_after_expiry(membership: Membership) -> int:
         monkeypatch.undo()
         lease = membership._lease
-        client._transport.send(Request("DELETE", f"/v1/sessions/{lease.session_id}", headers=lease._headers))
-        return read_grants(membership)
+        await client._core._transport.send(
+            Request("DELETE", f"/v1/sessions/{lease.session_id}", headers=lease._headers)
+        )
+        return await read_grants(membership)
 
     monkeypatch.setattr(Membership, "_read_grants", read_after_expiry)
     with client.join_group(GROUP, serve_shard, shard_count=1, lease=60, **NO_DELAYS) as worker:
-        wait_until(lambda: worker._has_stopped or list(client.list_shards(GROUP)))
+        wait_until(lambda: worker._core._has_stopped or list(client.list_shards(GROUP)))
 
 
 def test_worker_opens_a_new_watch_after_an_outage(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     read_grants = Membership._read_grants
-    watches: list[lockcell.Watch | None] = []
+    watches: list[Watch | None] = []
 
-    def fail_first_read(membership: Membership) -> int:
+    async def fail_first_read(membership: Membership) -> int:
         watches.append(membership._watch)
         if len(watches) == 1:
             raise lockcell.UnavailableError("no replica answered")
-        return read_grants(membership)
+        return await read_grants(membership)
 
     monkeypatch.setattr(Membership, "_read_grants", fail_first_read)
     with client.join_group(GROUP, serve_shard, shard_count=1, lease=60, **NO_DELAYS):
@@ -198,14 +200,14 @@ def test_worker_opens_a_new_watch_after_an_outage(
 def test_worker_opens_its_watch_before_it_joins(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    read_revision, worker_counts = lockcell.Watch._read_revision, []
+    read_revision, worker_counts = Watch._read_revision, []
 
-    def count_workers(watch: lockcell.Watch, stream: _Stream) -> None:
+    async def count_workers(watch: Watch, stream: _Stream) -> None:
         worker_counts.append(len(client.get_group(GROUP).workers))
-        read_revision(watch, stream)
+        await read_revision(watch, stream)
 
     client.create_group(GROUP, 1, **NO_DELAYS)
-    monkeypatch.setattr(lockcell.Watch, "_read_revision", count_workers)
+    monkeypatch.setattr(Watch, "_read_revision", count_workers)
     with client.join_group(GROUP, serve_shard, lease=60):
         assert worker_counts[:1] == [0]
 
@@ -243,7 +245,7 @@ def test_worker_waits_for_its_group_after_a_restore(
         cell.restore("empty.backup")
         wait_until(lambda: "does not exist" in caplog.text)
         cell.run_command("shards", "create", GROUP, "--count=1")
-        wait_until(lambda: worker._has_stopped or client.get_group(GROUP).workers)
+        wait_until(lambda: worker._core._has_stopped or client.get_group(GROUP).workers)
 
 
 def test_shard_moves_only_after_its_preparation(client: lockcell.Client) -> None:
@@ -321,13 +323,13 @@ def test_route_repeats_a_refused_request_without_a_change_of_the_owner(client: l
 def test_worker_closes_its_previous_session_after_an_outage(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    send = client._transport.send
+    send = client._core._transport.send
 
-    def fail_first_close(request: Request, *arguments: Any) -> Response:
+    async def fail_first_close(request: Request, *arguments: Any) -> Response:
         if request.method == "DELETE":
             monkeypatch.undo()
             raise lockcell.UnavailableError("no replica answered")
-        return send(request, *arguments)
+        return await send(request, *arguments)
 
     shards: queue.Queue[lockcell.Shard] = queue.Queue()
 
@@ -336,8 +338,8 @@ def test_worker_closes_its_previous_session_after_an_outage(
         shard.wait_until_stopped()
 
     with client.join_group(GROUP, record_shard, shard_count=1, lease=60, **NO_DELAYS):
-        lease = shards.get(timeout=TIMEOUT_SECONDS)._lease
-        monkeypatch.setattr(client._transport, "send", fail_first_close)
+        lease = shards.get(timeout=TIMEOUT_SECONDS)._core._lease
+        monkeypatch.setattr(client._core._transport, "send", fail_first_close)
         lease.end(lockcell.SessionState.EXPIRED)
         shards.get(timeout=TIMEOUT_SECONDS)
         assert [worker.is_failing for worker in client.get_group(GROUP).workers] == [False]
@@ -350,9 +352,9 @@ def test_prepare_timeout_includes_the_time_before_the_grant(client: lockcell.Cli
         wait_until(lambda: list(client.list_shards(GROUP)))
         with client.join_group(GROUP, serve_shard, prepare=hang, lease=60) as successor:
             client.cordon_worker(GROUP, "owner")
-            wait_until(lambda: successor._membership._preparations)
-            successor._membership._preparations[0].started_at = read_clock() - 600
-            owner._membership.stop()
+            wait_until(lambda: successor._core._membership._preparations)
+            successor._core._membership._preparations[0].started_at = read_clock() - 600
+            owner._core._membership.stop()
             wait_until(lambda: [shard.state for shard in client.list_unserved_shards(GROUP)] == ["failing"])
 
 
@@ -367,8 +369,8 @@ def test_shard_granted_at_the_thread_limit_is_reported_until_it_starts(
             raise RuntimeError("can't start new thread")
         start_thread(thread)
 
-    def record_failure(membership: Membership, task: Any, message: str) -> None:
-        report_failure(membership, task, message)
+    async def record_failure(membership: Membership, task: Any, message: str) -> None:
+        await report_failure(membership, task, message)
         messages.append(message)
 
     def record_shard(shard: lockcell.Shard) -> None:
@@ -420,19 +422,19 @@ def test_slow_handler_of_a_stopped_worker_keeps_only_its_own_shard(
         if shard.index == 0:
             may_return.wait()
 
-    def skip_start(membership: Membership, task: Any) -> None:
+    async def skip_start(membership: Membership, task: Any) -> None:
         if membership._config.name != "a" or task.index != 2:
-            start_task(membership, task)
+            await start_task(membership, task)
 
-    def drop_grant(membership: Membership, index: int, *arguments: Any) -> None:
+    async def drop_grant(membership: Membership, index: int, *arguments: Any) -> None:
         if membership._config.name != "a" or index != 3 or membership._is_stopped:
-            apply_grant(membership, index, *arguments)
+            await apply_grant(membership, index, *arguments)
 
-    def refuse_first_release(membership: Membership, method: str, target: str, *arguments: Any) -> None:
+    async def refuse_first_release(membership: Membership, method: str, target: str, *arguments: Any) -> None:
         if "shard-releases" in target and not is_refused.is_set():
             is_refused.set()
             raise lockcell.PermissionDeniedError("no write permission")
-        send(membership, method, target, *arguments)
+        await send(membership, method, target, *arguments)
 
     monkeypatch.setattr(Membership, "_start_task", skip_start)
     monkeypatch.setattr(Membership, "_apply_grant", drop_grant)
@@ -441,7 +443,7 @@ def test_slow_handler_of_a_stopped_worker_keeps_only_its_own_shard(
     worker = client.join_group(GROUP, serve_slowly, name="a", lease=60)
     cell.resources.callback(may_return.set)
     wait_for_owners(table, {"a": 4})
-    membership = worker._membership
+    membership = worker._core._membership
     wait_until(lambda: len(shards) == 2 and 2 in [task.index for task in membership._tasks.copy().values()])
     if cause == "jeopardy":
         with monkeypatch.context() as patch:
@@ -483,8 +485,8 @@ def test_worker_repeats_a_join_that_fails_at_the_thread_limit(
     with client.join_group(GROUP, record_shard, shard_count=1, lease=60, **NO_DELAYS) as worker:
         wait_until(lambda: shards)
         monkeypatch.setattr(threading.Thread, "start", fail_first_start)
-        shards[0]._lease.end(lockcell.SessionState.EXPIRED)
-        wait_until(lambda: worker._has_stopped or len(shards) == 2)
+        shards[0]._core._lease.end(lockcell.SessionState.EXPIRED)
+        wait_until(lambda: worker._core._has_stopped or len(shards) == 2)
         assert len(client.get_group(GROUP).workers) == 1
 
 
@@ -492,14 +494,14 @@ def refuse_requests(client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, ro
     """Answer `route` as a cell with exhausted disks does. The event is set at the first refusal."""
     send_copy, has_refused = _transport._send_copy, threading.Event()
 
-    def refuse_copy(discovery: Any, request: Request, *arguments: Any) -> Response:
+    async def refuse_copy(discovery: Any, request: Request, *arguments: Any) -> Response:
         if request.target.startswith(f"/v1/{route}/"):
             has_refused.set()
             raise lockcell.UnavailableError("too many replicas lack disk space")
-        return send_copy(discovery, request, *arguments)
+        return await send_copy(discovery, request, *arguments)
 
     monkeypatch.setattr(_transport, "_send_copy", refuse_copy)
-    monkeypatch.setattr(client._transport, "timeout", 10 * TIMEOUT_SECONDS)
+    monkeypatch.setattr(client._core._transport, "timeout", 10 * TIMEOUT_SECONDS)
     return has_refused
 
 
@@ -522,17 +524,17 @@ def test_refused_preparation_report_blocks_no_drain(
 def test_refused_preparation_report_is_repeated(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    send, failures = client._transport.send, [lockcell.UnavailableError("timeout")]
+    send, failures = client._core._transport.send, [lockcell.UnavailableError("timeout")]
 
-    def fail_first_report(request: Request, *arguments: Any) -> Response:
+    async def fail_first_report(request: Request, *arguments: Any) -> Response:
         if request.target.startswith("/v1/shard-preparations/") and failures:
             raise failures.pop()
-        return send(request, *arguments)
+        return await send(request, *arguments)
 
     client.create_group(GROUP, 1, start_delay=0, rebalance_delay=0, prepare_timeout=600)
     with client.join_group(GROUP, serve_shard, name="owner", lease=60):
         wait_until(lambda: list(client.list_shards(GROUP)))
-        monkeypatch.setattr(client._transport, "send", fail_first_report)
+        monkeypatch.setattr(client._core._transport, "send", fail_first_report)
         with client.join_group(GROUP, serve_shard, name="successor", lease=60):
             client.cordon_worker(GROUP, "owner")
             wait_until(lambda: [shard.worker_name for shard in client.list_shards(GROUP)] == ["successor"])

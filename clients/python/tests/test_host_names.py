@@ -10,6 +10,7 @@ from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
 from lockcell._sockets import Dialer
+from lockcell._threaded.runtime import ThreadRuntime, run_blocking
 
 
 class FakeResolver:
@@ -58,21 +59,21 @@ def test_client_reconnects_without_the_resolver(
 def test_first_lookup_outlasts_its_connection_attempt(resolver: FakeResolver) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         resolver.may_answer.clear()
-        dialer = Dialer("localhost", listener.getsockname()[1])
+        dialer = Dialer(ThreadRuntime(), "localhost", listener.getsockname()[1])
         with pytest.raises(TimeoutError, match="lookup of localhost"):
-            dialer.connect(0.01)
+            run_blocking(dialer.connect(0.01))
         resolver.may_answer.set()
-        with dialer.connect(TIMEOUT_SECONDS) as connected:
+        with run_blocking(dialer.connect(TIMEOUT_SECONDS)) as connected:
             assert connected.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 60_000
 
 
 def test_name_that_moves_is_followed_although_the_old_address_answers(resolver: FakeResolver) -> None:
     with socket.create_server(("127.0.0.1", 0)) as old_listener:
         port = old_listener.getsockname()[1]
-        dialer = Dialer("localhost", port)
+        dialer = Dialer(ThreadRuntime(), "localhost", port)
 
         def get_connected_address() -> str:
-            with dialer.connect(TIMEOUT_SECONDS) as connected:
+            with run_blocking(dialer.connect(TIMEOUT_SECONDS)) as connected:
                 return str(connected.getpeername()[0])
 
         assert get_connected_address() == "127.0.0.1"

@@ -4,6 +4,7 @@ import lockcell
 from lockcell._endpoint import Endpoint
 from lockcell._lineage import Lineage
 from lockcell._models import Json
+from lockcell._threaded.runtime import run_blocking
 
 
 def test_only_a_descendant_that_the_client_has_not_left_is_a_successor() -> None:
@@ -27,20 +28,26 @@ def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest
         name: {"name": name, "cell_id": "original", "ready": True, "members": members}
         for name in (configured, learned)
     }
+
+    async def get_identity(endpoint: Endpoint, _timeout: float) -> Json:
+        return identities[endpoint.address]
+
     for method in ("fetch_identity", "probe_identity"):
-        monkeypatch.setattr(Endpoint, method, lambda endpoint, _timeout: identities[endpoint.address])
+        monkeypatch.setattr(Endpoint, method, get_identity)
     with lockcell.Client([configured]) as client:
-        discovery = client._transport._discovery
-        discovery._check_cell(discovery.configured[0], identities[configured], 1)
-        discovery.select_members(discovery.configured, 1)
+        discovery = client._core._transport._discovery
+        run_blocking(discovery._check_cell(discovery.configured[0], identities[configured], 1))
+        run_blocking(discovery.select_members(discovery.configured, 1))
         identities[learned]["ready"] = False
         if informed_by == "cell":
             identities[configured]["members"] = remaining_members
-            discovery.select_members(discovery.configured, 1)
+            run_blocking(discovery.select_members(discovery.configured, 1))
         elif informed_by == "removed member":
             identities[learned]["members"] = remaining_members
         successor = {"cell_id": "restored", "ancestor_ids": ["original"], "ready": True}
-        assert discovery._is_replacement(discovery.configured[0], successor, 1) == (informed_by != "nobody")
+        assert run_blocking(discovery._is_replacement(discovery.configured[0], successor, 1)) == (
+            informed_by != "nobody"
+        )
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import socket
 import pytest
 
 from lockcell._local_user import check_server_user
+from lockcell._threaded.runtime import ThreadRuntime, run_blocking
 
 
 def test_descriptor_shortage_fails_the_user_check() -> None:
@@ -16,7 +17,7 @@ def test_descriptor_shortage_fails_the_user_check() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
         try:
             with pytest.raises(OSError, match="Too many open files"):
-                check_server_user(connection)
+                run_blocking(check_server_user(ThreadRuntime(), connection, 0))
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-        check_server_user(connection)
+        run_blocking(check_server_user(ThreadRuntime(), connection, 0))

@@ -6,7 +6,6 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +14,8 @@ from local_cell import REPOSITORY, TIMEOUT_SECONDS, LocalCell, wait_until, with_
 
 import lockcell
 from lockcell import SessionState
+from lockcell._connection import Connection
+from lockcell._threaded.runtime import run_blocking
 
 
 def test_lock_excludes_and_fences(client: lockcell.Client) -> None:
@@ -67,9 +68,12 @@ def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Clien
     session = owner.create_session(lease=60)
     held = session.acquire("/locks/held")
     # A client sends no request on a connection whose replica has not identified itself.
-    for endpoint in owner._transport._endpoints:
+    for endpoint in owner._core._transport._endpoints:
         # One is for the release, and one for the cancellation of the acquire.
-        with endpoint.borrow_connection(3, wait=0), endpoint.borrow_connection(3, wait=0):
+        with (
+            run_blocking(endpoint.borrow_connection(3, wait=0)),
+            run_blocking(endpoint.borrow_connection(3, wait=0)),
+        ):
             pass
     with cell.pause_all():
         with pytest.raises(lockcell.OutcomeUnknownError):
@@ -91,23 +95,23 @@ def test_unknown_outcomes_of_a_default_client_leave_no_claim(
     session = owner.create_session(lease=60)
     calls = [lambda: session.try_acquire("/locks/requested"), session.acquire("/locks/held").release]
     first_call, second_call = reversed(calls) if is_release_first else calls
-    send_request = HTTPConnection.request
+    send_request = Connection.send_request
 
-    def pause_and_send(connection: HTTPConnection, method: str, target: str, *arguments: Any) -> None:
+    async def pause_and_send(connection: Connection, method: str, target: str, *arguments: Any) -> None:
         if target.startswith("/v1/locks/"):
             monkeypatch.undo()
             pause.enter_context(cell.pause_all())
-        send_request(connection, method, target, *arguments)
+        await send_request(connection, method, target, *arguments)
 
-    owner._transport.timeout = 3
+    owner._core._transport.timeout = 3
     with contextlib.ExitStack() as pause:
-        monkeypatch.setattr(HTTPConnection, "request", pause_and_send)
+        monkeypatch.setattr(Connection, "send_request", pause_and_send)
         with pytest.raises(lockcell.OutcomeUnknownError):
             first_call()
         # This call sends a copy only if a connection remains whose replica has identified itself.
         with pytest.raises((lockcell.OutcomeUnknownError, lockcell.UnavailableError)):
             second_call()
-    owner._transport.timeout = TIMEOUT_SECONDS
+    owner._core._transport.timeout = TIMEOUT_SECONDS
     session.acquire("/locks/requested").release()
     wait_until(lambda: not client.get_lock("/locks/held").holders)
     assert client.get_lock("/locks/requested") == lockcell.LockState([], [])
@@ -128,12 +132,12 @@ def test_claims_are_undone_after_a_rejected_certificate_is_replaced(
         held = session.acquire("/held")
         waiter = executor.submit(session.acquire, "/awaited")
         wait_until(lambda: observer.get_lock("/awaited").waiters)
-        wait_until(lambda: any(endpoint._waiting_sockets for endpoint in owner._transport._endpoints))
+        wait_until(lambda: any(endpoint.has_waits() for endpoint in owner._core._transport._endpoints))
         authority = files[0].read_bytes()
         files[0].write_bytes(files[1].read_bytes())
 
         def disconnect_waiter() -> bool:
-            for endpoint in owner._transport._endpoints:
+            for endpoint in owner._core._transport._endpoints:
                 endpoint.disconnect()
             return waiter.done()
 
@@ -159,10 +163,10 @@ def test_failed_release_continues_at_the_thread_limit(
     monkeypatch.setattr(threading.Thread, "start", refuse_thread)
     for replica in cell.replicas:
         replica.kill()
-    client._transport.timeout = 0.1
+    client._core._transport.timeout = 0.1
     with pytest.raises((lockcell.UnavailableError, lockcell.OutcomeUnknownError)):
         lock.release()
-    client._transport.timeout = TIMEOUT_SECONDS
+    client._core._transport.timeout = TIMEOUT_SECONDS
     for replica in cell.replicas:
         replica.start()
     wait_until(lambda: not client.get_lock("/lock").holders)
@@ -183,12 +187,12 @@ def test_acquire_waits_through_an_outage_longer_than_the_client_timeout(
     cell: LocalCell, client: lockcell.Client
 ) -> None:
     session = client.create_session()
-    client._transport.timeout = 0.1
+    client._core._transport.timeout = 0.1
     with ThreadPoolExecutor() as executor, cell.pause_all():
         waiter = executor.submit(session.acquire, "/lock", timeout=TIMEOUT_SECONDS)
         with pytest.raises(TimeoutError):
             waiter.result(0.5)
-        client._transport.timeout = TIMEOUT_SECONDS
+        client._core._transport.timeout = TIMEOUT_SECONDS
     assert client.check_sequencer("/lock", waiter.result().sequencer)
 
 

@@ -37,13 +37,13 @@ def test_forked_process_cannot_use_or_close_what_it_inherited(client: lockcell.C
 @pytest.mark.parametrize("uses_tls", [True])
 def test_client_without_ssl_context_sends_no_data(cell: LocalCell, monkeypatch: pytest.MonkeyPatch) -> None:
     sent = bytearray()
-    send_all = socket.socket.sendall
+    send = socket.socket.send
 
-    def record_and_send(connection: socket.socket, data: Any) -> None:
+    def record_and_send(connection: socket.socket, data: Any) -> int:
         sent.extend(data)
-        send_all(connection, data)
+        return send(connection, data)
 
-    monkeypatch.setattr(socket.socket, "sendall", record_and_send)
+    monkeypatch.setattr(socket.socket, "send", record_and_send)
     client = lockcell.Client(cell.http_addresses)
     with client, pytest.raises(lockcell.UnauthenticatedError, match="ssl_context"):
         client.put("/secret", "secret")

@@ -16,6 +16,7 @@ from lockcell._discovery import Discovery
 from lockcell._distance import IN_ZONE, NEAR, estimate_distance
 from lockcell._endpoint import ConnectionOptions, Endpoint
 from lockcell._models import Json
+from lockcell._threaded.runtime import ThreadRuntime, run_blocking
 
 
 class FakeMember(ThreadingHTTPServer):
@@ -73,8 +74,8 @@ def create_client(members: dict[str, FakeMember], zone: str | None) -> lockcell.
 
 
 def select_pair(members: dict[str, FakeMember], zone: str) -> list[FakeMember]:
-    discovery = Discovery([members["r0"].address], ConnectionOptions(), zone)
-    preferred, _ = discovery.select_members(discovery.configured, timeout=60)
+    discovery = Discovery([members["r0"].address], ConnectionOptions(ThreadRuntime()), zone)
+    preferred, _ = run_blocking(discovery.select_members(discovery.configured, timeout=60))
     for endpoint in discovery._list_endpoints():
         endpoint.close()
     by_address = {member.address: member for member in members.values()}
@@ -144,12 +145,12 @@ def test_member_that_holds_a_renewal_gets_no_further_dial(
     cell: LocalCell, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     client = cell.create_client(address=cell.http_addresses[0])
-    session, endpoint = client.create_session(lease=60), client._transport.get_current_endpoint()
-    wait_until(lambda: endpoint.fetch_identity(60) and endpoint._is_member_address)
+    session, endpoint = client.create_session(lease=60), client._core._transport.get_current_endpoint()
+    wait_until(lambda: run_blocking(endpoint.fetch_identity(60)) and endpoint._is_member_address)
     connect = Mock(wraps=endpoint._dialer.connect)
     monkeypatch.setattr(endpoint._dialer, "connect", connect)
-    session._lease._renewal_timeout = 0.1
+    session._core._lease._renewal_timeout = 0.1
     with cell.pause_all():
         for _ in range(3):
-            session._lease._send_renewal()
+            run_blocking(session._core._lease._send_renewal())
     connect.assert_not_called()

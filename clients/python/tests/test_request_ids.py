@@ -12,6 +12,7 @@ from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_prima
 
 import lockcell
 from lockcell._request_ids import KeyedId
+from lockcell._threaded.runtime import run_blocking
 from lockcell._transport import Request, Response
 
 
@@ -48,7 +49,7 @@ def test_write_replaces_an_internal_session_that_the_cell_has_ended(
     cell: LocalCell, client: lockcell.Client
 ) -> None:
     client.put("/a", "first")
-    lease = client._writer._lease
+    lease = client._core._writer._lease
     assert lease
     session_id, secret = lease.session_id, lease.numbers.secret
     assert cell.send_delete(f"/v1/sessions/{session_id}", {"Lockcell-Session-Secret": secret}) == 200
@@ -63,9 +64,9 @@ def test_write_replaces_an_internal_session_that_the_cell_has_ended(
 
 def test_unreferenced_client_stops_renewing(cell: LocalCell) -> None:
     client = lockcell.Client(cell.http_addresses)
-    with contextlib.closing(client._transport):
+    with contextlib.closing(client._core._transport):
         client.put("/a", "")
-        lease = client._writer._lease
+        lease = client._core._writer._lease
         assert lease
         del client
         gc.collect()
@@ -102,7 +103,9 @@ def test_refusal_through_a_proxy_does_not_prove_that_nothing_was_executed() -> N
         pytest.raises(lockcell.OutcomeUnknownError),
     ):
         # Client.delete() would raise this error for any key that its caller has chosen.
-        client._transport.send(Request("DELETE", "/v1/files/a", request_id=KeyedId("key")))
+        run_blocking(
+            client._core._transport.send(Request("DELETE", "/v1/files/a", request_id=KeyedId("key")))
+        )
 
 
 @pytest.mark.xfail(strict=True, raises=lockcell.UnavailableError, reason="storage-5")
@@ -110,16 +113,16 @@ def test_delete_succeeds_without_space_for_a_session_or_a_key(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     client.put("/a", "", request_id="put")
-    send = client._transport.send
+    send = client._core._transport.send
 
-    def send_to_exhausted_disks(request: Request, *arguments: Any) -> Response:
+    async def send_to_exhausted_disks(request: Request, *arguments: Any) -> Response:
         if request.target == "/v1/sessions":
             raise lockcell.QuotaExceededError("too many replicas lack disk space")
         if isinstance(request.request_id, KeyedId):
             raise lockcell.UnavailableError("the result of the request cannot be stored")
-        return send(request, *arguments)
+        return await send(request, *arguments)
 
-    monkeypatch.setattr(client._transport, "send", send_to_exhausted_disks)
+    monkeypatch.setattr(client._core._transport, "send", send_to_exhausted_disks)
     client.delete("/a")
 
 

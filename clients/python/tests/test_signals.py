@@ -103,10 +103,10 @@ def test_close_drains_a_worker_while_the_interrupted_call_owns_a_mutex(
 
     client.join_group("/group", save_state, shard_count=1, lease=60, start_delay=0)
     assert is_serving.wait(TIMEOUT_SECONDS)
-    mutexes: dict[str, contextlib.AbstractContextManager[bool]] = {
-        "backoff": client._transport._shared_backoff._changed,
-        "transport": client._transport._mutex,
-        "writer": client._writer._creation_mutex,
+    mutexes: dict[str, Any] = {
+        "backoff": client._core._transport._shared_backoff._changed,
+        "transport": client._core._transport._mutex,
+        "writer": vars(client._core._writer._creation_lock)["_mutex"],
     }
     with mutexes[mutex_name], mutexes[mutex_name]:
         client.close()
@@ -168,7 +168,7 @@ def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_n
     executor.shutdown()
     assert len(visited_locations) > 50
     gc.collect()
-    numbers = (client._writer._lease or session._lease).numbers
+    numbers = (client._core._writer._lease or session._core._lease).numbers
     with numbers.allocate_id() as request_id:
         wait_until(lambda: numbers.get_lowest_outstanding() == request_id.number)
 

@@ -1,6 +1,5 @@
-"""Client for lockcell, a replicated lock and small-file service. Start with Client."""
+"""Client for lockcell, a replicated lock and small-file service. Start with Client, or the module aio."""
 
-from ._client import Client
 from ._credentials import Credentials
 from ._errors import (
     AlreadyHeldError,
@@ -25,18 +24,15 @@ from ._errors import (
 )
 from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, UnservedShard, WorkerInfo
 from ._lease import SessionState
-from ._mirror import Mirror
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
-from ._preparation import Preparation
 from ._quotas import Quota
-from ._session import Lock, Session
-from ._shard import Shard
-from ._shard_table import ShardTable
 from ._snapshot import Snapshot
+from ._threaded.client import Client
+from ._threaded.files import Mirror, Watch
+from ._threaded.sessions import Lock, Session
+from ._threaded.shards import Preparation, Shard, ShardTable, Worker
 from ._traffic import Traffic, TrafficRow
 from ._transaction import Transaction
-from ._watch import Watch
-from ._worker import Worker
 
 __all__ = [
     "AlreadyHeldError",

@@ -1,8 +1,7 @@
 """The locks that a session holds or awaits, and the release of those that no caller uses."""
 
 import contextlib
-import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from ._clock import read_clock
@@ -20,7 +19,7 @@ class Claim:
 
     path: str
     # Removes the waiter or grant from the cell, given a timeout. None if the cell can have neither.
-    undo: Callable[[float | None], object] | None = None
+    undo: Callable[[float | None], Awaitable[object]] | None = None
     # No caller uses the claim. An exception handler sets this before its first call, in which a
     # KeyboardInterrupt can occur.
     is_abandoned: bool = False
@@ -39,7 +38,7 @@ class Claims:
         self._claims_by_path: dict[str, Claim] = {}
         lease.on_renewal = self._undo_abandoned_claims
 
-    def add(self, claim: Claim) -> None:
+    async def add(self, claim: Claim) -> None:
         """Reserve the path for one caller. Two would share one grant, and one could release the other's."""
         self._lease.check_not_ended()
         while (earlier := self._claims_by_path.setdefault(claim.path, claim)) is not claim:
@@ -48,7 +47,7 @@ class Claims:
                     f"session {self._lease.session_id} already holds or awaits lock {claim.path!r}"
                 )
             try:
-                self._undo_claim(earlier)
+                await self._undo_claim(earlier)
             except (UnavailableError, OutcomeUnknownError) as error:
                 raise UnavailableError(
                     f"an earlier request for lock {claim.path!r} is still being undone: {error}"
@@ -61,35 +60,39 @@ class Claims:
             if self._claims_by_path.get(claim.path) is claim:
                 self._claims_by_path.pop(claim.path, None)
 
+    def abandon(self, claim: Claim) -> None:
+        """Follows an exception that an inner handler may have seen already."""
+        if not claim.is_abandoned:
+            claim.is_abandoned = True
+            self.start_undo(claim)
+
     def start_undo(self, claim: Claim) -> None:
         """Undo an abandoned claim in the background, without waiting for the next renewal."""
         if claim.undo is None:
             self.remove(claim)
             return
         with contextlib.suppress(RuntimeError):  # The process is at its thread limit, or is exiting.
-            threading.Thread(
-                target=self._retry_undo, args=(claim,), name="lockcell-release", daemon=True
-            ).start()
+            self._lease.runtime.spawn("lockcell-release", lambda: self._retry_undo(claim))
 
-    def _retry_undo(self, claim: Claim) -> None:
+    async def _retry_undo(self, claim: Claim) -> None:
         with contextlib.suppress(RejectedError):
             while not self._lease.has_ended():
                 with contextlib.suppress(UnavailableError, OutcomeUnknownError):
-                    self._undo_claim(claim)
+                    await self._undo_claim(claim)
                     return
-                self._lease.wait_until(self._lease.has_ended, read_clock() + RETRY_DELAY_SECONDS)
+                await self._lease.wait_until(self._lease.has_ended, read_clock() + RETRY_DELAY_SECONDS)
 
-    def _undo_abandoned_claims(self, deadline: float) -> None:
+    async def _undo_abandoned_claims(self, deadline: float) -> None:
         for claim in self._claims_by_path.copy().values():
             if claim.is_abandoned:
                 with contextlib.suppress(LockcellError):
-                    self._undo_claim(claim, deadline - read_clock())
+                    await self._undo_claim(claim, deadline - read_clock())
 
-    def _undo_claim(self, claim: Claim, timeout: float | None = None) -> None:
+    async def _undo_claim(self, claim: Claim, timeout: float | None = None) -> None:
         """Remove `claim`, or raise if the cell may still have it."""
         try:
             if undo := claim.undo:
-                undo(timeout)
+                await undo(timeout)
         except SINGLE_COPY_ERRORS:
             raise
         except RejectedError:

@@ -3,12 +3,12 @@
 import enum
 import os
 import ssl
-import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import Self
 
+from ._asyncio_runtime import AsyncioRuntime
 from ._clock import read_clock
 from ._credentials import Credentials
 from ._endpoint import ConnectionOptions
@@ -16,15 +16,17 @@ from ._errors import StaleSequencerError
 from ._groups import GroupMethods
 from ._lease import Lease, SessionState
 from ._mirror import Mirror
-from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
+from ._models import EphemeralOwner, Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
 from ._mutexes import release_owned_mutexes
+from ._opening import opens_resource
 from ._quotas import QuotaMethods
+from ._runtime import Runtime
 from ._session import Session
 from ._snapshot import Snapshot, apply_entries
 from ._traffic import TrafficMethods
 from ._transaction import Transaction, encode_content
 from ._transport import Request, Transport, build_target
-from ._watch import Watch
+from ._watch import Watch, open_watch
 from ._writer import Writer
 
 # The HTTP addresses of `lockcell dev`.
@@ -37,7 +39,7 @@ class _Default(enum.Enum):
 
 
 class Client(GroupMethods, QuotaMethods, TrafficMethods):
-    """A client of one cell. Safe for concurrent use by threads; create a new one after a fork.
+    """A client of one cell. The tasks of one event loop can share it; create a new one after a fork.
 
     `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every
     call tries one replica after another, each for `attempt_timeout` seconds, until `timeout` seconds
@@ -47,6 +49,8 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
 
     As a context manager it closes itself.
     """
+
+    _create_runtime: Callable[[], Runtime] = AsyncioRuntime
 
     def __init__(
         self,
@@ -63,9 +67,12 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         if credentials and ssl_context:
             raise ValueError("credentials and ssl_context are both set, expected at most one")
         get_ssl_context = (lambda: ssl_context) if ssl_context else None
-        options = ConnectionOptions(get_ssl_context, insecure)
+        runtime = self._create_runtime()
+        options = ConnectionOptions(runtime, get_ssl_context, insecure)
         if credentials:
-            options = ConnectionOptions(credentials.get_context, insecure, credentials._get_last_reload_error)
+            options = ConnectionOptions(
+                runtime, credentials.get_context, insecure, credentials._get_last_reload_error
+            )
         if endpoints is None:
             endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
@@ -76,26 +83,27 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         self._sessions: set[Session] = set()
         self._workers = set()
 
-    def get(self, path: str) -> File:
+    async def get(self, path: str) -> File:
         """Return the file, or raise NotFoundError."""
-        response = self._transport.send(Request("GET", build_target("files", path)))
-        return File(response.body, int(response.headers["ETag"].strip('"')))
+        response = await self._transport.send(Request("GET", build_target("files", path)))
+        return File(response.body, int(response.headers["etag"].strip('"')))
 
-    def get_files(self, paths: Iterable[str]) -> Snapshot:
+    async def get_files(self, paths: Iterable[str]) -> Snapshot:
         """Return those of up to 128 files that exist, at one revision, or raise TooLargeError above 2 MiB."""
         if isinstance(paths, str):
             raise TypeError(f"paths is the string {paths!r}, expected a list of paths")
         start_time = time.time()
-        body = self._transport.send(Request("POST", "/v1/reads", {"paths": list(paths)})).parse_json()
+        body = (await self._transport.send(Request("POST", "/v1/reads", {"paths": list(paths)}))).parse_json()
         files: dict[str, File] = {}
         apply_entries(files, body["files"])
         return Snapshot(files, int(body["revision"]), start_time)
 
-    def mirror(self, path: str) -> Mirror:
+    @opens_resource
+    async def mirror(self, path: str) -> Mirror:
         """Return a mirror of the file at `path` and all files below it, once it has a snapshot."""
-        return Mirror(self._transport, path)
+        return await Mirror(self._transport, path)._open()
 
-    def put(
+    async def put(
         self,
         path: str,
         content: bytes | str,
@@ -103,7 +111,7 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         if_revision: int | None = None,
         if_absent: bool = False,
         fence: Fence | _Default = _Default.NO_FENCE,
-        ephemeral: Session | None = None,
+        ephemeral: EphemeralOwner | None = None,
         request_id: str | None = None,
     ) -> int:
         """Write the file and return its new revision. A str is written as UTF-8.
@@ -116,9 +124,9 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         headers = _encode_conditions(if_revision, if_absent)
         if ephemeral:
             headers["Lockcell-Ephemeral-Session-Secret"] = ephemeral.secret
-        return self._mutate(Request("PUT", target, encode_content(path, content), headers), request_id)
+        return await self._mutate(Request("PUT", target, encode_content(path, content), headers), request_id)
 
-    def delete(
+    async def delete(
         self,
         path: str,
         *,
@@ -128,92 +136,99 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
     ) -> int:
         """Delete the file and return the revision of the deletion, or raise NotFoundError."""
         target = build_target("files", path, **_encode_fence(fence))
-        return self._mutate(Request("DELETE", target, headers=_encode_conditions(if_revision)), request_id)
+        return await self._mutate(
+            Request("DELETE", target, headers=_encode_conditions(if_revision)), request_id
+        )
 
-    def commit(self, transaction: Transaction, *, request_id: str | None = None) -> int:
+    async def commit(self, transaction: Transaction, *, request_id: str | None = None) -> int:
         """Apply `transaction` atomically and return its revision."""
-        return self._mutate(Request("POST", "/v1/transactions", transaction.to_json()), request_id)
+        return await self._mutate(Request("POST", "/v1/transactions", transaction.to_json()), request_id)
 
-    def list_directory(self, path: str, *, recursive: bool = False) -> Listing:
+    async def list_directory(self, path: str, *, recursive: bool = False) -> Listing:
         """Return all entries. With `recursive` they are the files below `path`, by relative path."""
-        pages = list(self.list_pages(path, recursive=recursive))
+        pages = [page async for page in self.list_pages(path, recursive=recursive)]
         return Listing([entry for page in pages for entry in page.entries], pages[0].revision)
 
-    def list_pages(self, path: str, *, recursive: bool = False) -> Iterator[Listing]:
+    async def list_pages(self, path: str, *, recursive: bool = False) -> AsyncIterator[Listing]:
         """Yield the entries of list_directory() one page at a time, each read at its own revision."""
-        for page in self._transport.read_pages("directories", path, recursive=recursive):
+        async for page in self._transport.read_pages("directories", path, recursive=recursive):
             yield Listing([parse_directory_entry(entry) for entry in page["entries"]], int(page["revision"]))
 
-    def watch(
+    @opens_resource
+    async def watch(
         self, path: str, *, after_revision: int | None = None, recursive: bool = False, locks: bool = False
     ) -> Watch:
         """Report the changes of files or, with `locks`, of locks, after `after_revision` or from now."""
-        return Watch(self._transport, path, after_revision, recursive, locks)
+        return await open_watch(self._transport, path, after_revision, recursive=recursive, locks=locks)
 
-    def get_lock(self, path: str) -> LockState:
+    async def get_lock(self, path: str) -> LockState:
         """Return the holders and waiters of the lock."""
-        body = self._transport.send(Request("GET", build_target("locks", path))).parse_json()
+        body = await self._transport.read_json(build_target("locks", path))
         return LockState(
             holders=[parse_lock_claim(claim) for claim in body["holders"]],
             waiters=[parse_lock_claim(claim) for claim in body["waiters"]],
         )
 
-    def check_sequencer(self, path: str, sequencer: int) -> bool:
+    async def check_sequencer(self, path: str, sequencer: int) -> bool:
         """Return whether `sequencer` is a current grant of the lock."""
         try:
             # str() turns None into an invalid value instead of an omitted parameter.
-            self._transport.send(Request("GET", build_target("locks", path, sequencer=str(sequencer))))
+            await self._transport.send(Request("GET", build_target("locks", path, sequencer=str(sequencer))))
         except StaleSequencerError:
             return False
         return True
 
-    def create_session(
+    @opens_resource
+    async def create_session(
         self,
         name: str = "",
         *,
         lease: float = 12.0,
-        on_state_change: Callable[[SessionState], None] | None = None,
+        on_state_change: Callable[[SessionState], object] | None = None,
     ) -> Session:
-        """Create a session, which a background thread renews until it is closed.
+        """Create a session, which is renewed in the background until it is closed.
 
-        `on_state_change` is called on another background thread.
+        `on_state_change` is called in the background too, and may be a coroutine function.
         """
-        session_lease = Lease(self._transport, name, lease, on_change=on_state_change)
+        session_lease = await Lease.create(self._transport, name, lease, on_change=on_state_change)
         session = Session(self._transport, session_lease, self._sessions.discard)
         self._sessions.add(session)
         return session
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Drain all workers, and close all sessions, watches, mirrors, shard tables and connections.
 
         A handler that has not returned after the client's timeout keeps its shard until the lease ends.
-        A signal handler may call this. In a forked process it does nothing.
+        After a cancellation the close continues in the background. In a forked process it does nothing.
         """
-        if self._transport.is_inherited:
-            return
-        if self._workers:
-            self._drain_workers()
-        for session in self._sessions.copy():
-            session.close()
-        self._writer.close()
-        self._transport.close()
+        if not self._transport.is_inherited:
+            await self._transport.runtime.shield(self._close())
 
-    def __enter__(self) -> Self:
+    async def _close(self) -> None:
+        if self._workers:
+            await self._drain_workers()
+        for session in self._sessions.copy():
+            await session.close()
+        await self._writer.close()
+        self._transport.close()
+        await self._transport.runtime.finish_background_work(self._transport.attempt_timeout)
+
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
-    def _drain_workers(self) -> None:
+    async def _drain_workers(self) -> None:
         workers, deadline = self._workers.copy(), read_clock() + self._transport.timeout
         with release_owned_mutexes():
             for worker in workers:
                 worker.start_drain()
             for worker in workers:
-                worker._wait_until_stopped(min(deadline - read_clock(), threading.TIMEOUT_MAX))
+                await worker._wait_until_stopped(deadline - read_clock())
 
-    def _mutate(self, request: Request, request_id: str | None) -> int:
-        return int(self._writer.send(request, request_id).parse_json()["revision"])
+    async def _mutate(self, request: Request, request_id: str | None) -> int:
+        return int((await self._writer.send(request, request_id)).parse_json()["revision"])
 
 
 def _encode_fence(fence: Fence | _Default | None) -> dict[str, str]:

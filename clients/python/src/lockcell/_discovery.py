@@ -1,19 +1,20 @@
 """Which cell the endpoints belong to, and which of its members a client should use."""
 
 import contextlib
+import functools
 import random
-import threading
-from collections.abc import Callable, Sequence
-from http.client import HTTPException
+from collections.abc import Sequence
 from ipaddress import ip_address
 from urllib.parse import urlsplit
 
 from ._distance import NEAR, estimate_distance
 from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import FailedPreconditionError, LockcellError
+from ._http import ProtocolError
 from ._lineage import Lineage
 from ._models import Json
 from ._mutexes import create_mutex
+from ._runtime import Event, Runtime
 
 # How long a silent endpoint delays the adoption of a cell.
 _SURVEY_TIMEOUT_SECONDS = 0.7
@@ -21,7 +22,7 @@ _SURVEY_TIMEOUT_SECONDS = 0.7
 _MEMBER_COUNT = 2
 # A client that is far from all members measures at most this many zones or members.
 _MAX_EXPLORED_LOCATION_COUNT = 8
-_PROBE_ERRORS = (OSError, HTTPException, LockcellError)
+_PROBE_ERRORS = (OSError, ProtocolError, LockcellError)
 
 
 class Discovery:
@@ -40,7 +41,7 @@ class Discovery:
     def cell_id(self) -> str | None:
         return self._lineage.cell_id
 
-    def _check_cell(self, endpoint: Endpoint, identity: Json, timeout: float) -> None:
+    async def _check_cell(self, endpoint: Endpoint, identity: Json, timeout: float) -> None:
         """Raise unless `identity` is that of the client's cell, or of a cell that the client now adopts."""
         if not identity and endpoint in self.configured:
             return  # The request is denied too, with the reason.
@@ -51,8 +52,8 @@ class Discovery:
             )
         mismatch = f"it belongs to cell {cell_id}, expected cell {previous_id}"
         if previous_id is None:
-            self._check_first_cell(endpoint, identity, timeout)
-        elif cell_id != previous_id and not self._is_replacement(endpoint, identity, timeout):
+            await self._check_first_cell(endpoint, identity, timeout)
+        elif cell_id != previous_id and not await self._is_replacement(endpoint, identity, timeout):
             raise ConnectionRefusedError(mismatch)
         with self._mutex:
             if self.cell_id not in (previous_id, cell_id):  # Another thread has adopted a cell meanwhile.
@@ -64,27 +65,27 @@ class Discovery:
                 other.disconnect()
             self._learned_by_name = {}
 
-    def _check_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> None:
+    async def _check_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> None:
         """Raise if a configured endpoint belongs to another cell than that of `identity`."""
         skipped = {answered.address}
         if self._options.get_ssl_context and identity.get("ready"):
             # Only a holder of the cell's certificates can answer at a member's address.
             skipped |= {member.get("http_address") for member in identity["members"]}
         others = [other for other in self.configured if other.address not in skipped]
-        for other, answer in _survey_endpoints(others, timeout).items():
+        for other, answer in (await _survey_endpoints(self._options.runtime, others, timeout)).items():
             if answer["cell_id"] != identity["cell_id"]:
                 raise FailedPreconditionError(
                     f"the endpoints belong to different cells: {answered.address} to {identity['cell_id']} "
                     f"and {other.address} to {answer['cell_id']}; list the endpoints of only one"
                 )
 
-    def _is_replacement(self, answered: Endpoint, identity: Json, timeout: float) -> bool:
+    async def _is_replacement(self, answered: Endpoint, identity: Json, timeout: float) -> bool:
         """Return whether `identity` is that of the only successor of the client's cell, which is gone."""
         lineage = self._lineage
         if not (answered in self.configured and identity.get("ready") and lineage.is_succeeded_by(identity)):
             return False
         others = [other for other in self._list_endpoints() if other is not answered]
-        for other, answer in _survey_endpoints(others, timeout).items():
+        for other, answer in (await _survey_endpoints(self._options.runtime, others, timeout)).items():
             is_configured = other in self.configured
             if answer["cell_id"] == lineage.cell_id:
                 # A gateway-only or removed member can keep running, without serving, after a restore.
@@ -99,12 +100,14 @@ class Discovery:
     def _list_endpoints(self) -> list[Endpoint]:
         return [*self.configured, *self._learned_by_name.copy().values()]
 
-    def select_members(self, known: list[Endpoint], timeout: float) -> tuple[list[Endpoint], list[Endpoint]]:
+    async def select_members(
+        self, known: list[Endpoint], timeout: float
+    ) -> tuple[list[Endpoint], list[Endpoint]]:
         """Ask known[0] for the members. Return the endpoints to prefer in order, and the other endpoints.
 
         Those are two gateway-only members, or else a voter that is nearer than known[0].
         """
-        members = _fetch_ready_identity(known[0], timeout).get("members")
+        members = (await _fetch_ready_identity(known[0], timeout)).get("members")
         if not members:
             return [], known
         for removed_name in set(self._learned_by_name) - {member["name"] for member in members}:
@@ -117,8 +120,8 @@ class Discovery:
             if endpoint := self._find_endpoint(member):
                 endpoint.zone = member.get("zone", "")
                 (gateways if member["gateway_only"] else voters).append(endpoint)
-        preferred = self._select_pair(gateways, known, timeout, is_first_checked=True)
-        voter_pair = self._select_pair(voters, known, timeout, is_first_checked=False)
+        preferred = await self._select_pair(gateways, known, timeout, is_first_checked=True)
+        voter_pair = await self._select_pair(voters, known, timeout, is_first_checked=False)
         if len(preferred) == _MEMBER_COUNT and self.may_relieve(*preferred):
             preferred.reverse()
         if not preferred and voter_pair and known[0] in voters and not voter_pair[0].is_shedding:
@@ -128,7 +131,7 @@ class Discovery:
             other for other in dict.fromkeys(self.configured + voter_pair) if other not in preferred
         ]
 
-    def _select_pair(
+    async def _select_pair(
         self, candidates: list[Endpoint], known: list[Endpoint], timeout: float, is_first_checked: bool
     ) -> list[Endpoint]:
         """Return the nearest working candidate, and a near one in another zone if possible."""
@@ -147,7 +150,7 @@ class Discovery:
             if best in checked or (best in known and (pair or not may_become_current)):
                 pair.append(best)
                 remaining.remove(best)
-            elif _fetch_ready_identity(best, timeout):
+            elif await _fetch_ready_identity(best, timeout):
                 checked.add(best)  # Its round trip is now known, and can change the order.
             else:
                 remaining.remove(best)
@@ -185,24 +188,34 @@ class Discovery:
         return learned
 
 
-def _survey_endpoints(endpoints: list[Endpoint], timeout: float) -> dict[Endpoint, Json]:
+async def _survey_endpoints(
+    runtime: Runtime, endpoints: list[Endpoint], timeout: float
+) -> dict[Endpoint, Json]:
     """Return the identity of each endpoint that answers with a cell ID."""
     identities: dict[Endpoint, Json] = {}
 
-    def ask_endpoint(endpoint: Endpoint) -> None:
+    async def ask_endpoint(endpoint: Endpoint) -> None:
         with contextlib.suppress(*_PROBE_ERRORS):
-            identity = endpoint.probe_identity(min(timeout, _SURVEY_TIMEOUT_SECONDS))
+            identity = await endpoint.probe_identity(min(timeout, _SURVEY_TIMEOUT_SECONDS))
             if identity.get("cell_id"):
                 identities[endpoint] = identity
 
-    _run_concurrently(ask_endpoint, endpoints)
+    completions = [Event(runtime) for _ in endpoints]
+    for endpoint, completion in zip(endpoints, completions, strict=True):
+        try:
+            runtime.spawn("lockcell-survey", functools.partial(ask_endpoint, endpoint), completion.set)
+        except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
+            await ask_endpoint(endpoint)
+            completion.set()
+    for completion in completions:
+        await completion.wait()
     return identities
 
 
-def _fetch_ready_identity(endpoint: Endpoint, timeout: float) -> Json:
+async def _fetch_ready_identity(endpoint: Endpoint, timeout: float) -> Json:
     """Return an empty object unless the replica belongs to the cell and is ready."""
     with contextlib.suppress(*_PROBE_ERRORS):
-        identity = endpoint.fetch_identity(timeout)
+        identity = await endpoint.fetch_identity(timeout)
         if identity.get("ready"):
             return identity
     return {}
@@ -220,16 +233,3 @@ def _is_loopback(address: str) -> bool:
         return ip_address(urlsplit(f"//{address}").hostname or "").is_loopback
     except ValueError:
         return False
-
-
-def _run_concurrently(function: Callable[[Endpoint], None], endpoints: list[Endpoint]) -> None:
-    threads = []
-    for endpoint in endpoints:
-        thread = threading.Thread(target=function, args=(endpoint,), name="lockcell-survey", daemon=True)
-        try:
-            thread.start()
-            threads.append(thread)
-        except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
-            function(endpoint)
-    for thread in threads:
-        thread.join()

@@ -1,33 +1,34 @@
 """The connection pool of one replica."""
 
+import asyncio
 import contextlib
 import json
-import socket
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPResponse
 from urllib.parse import urlsplit
 
 from ._clock import read_clock
+from ._connection import Connection
 from ._errors import UnauthenticatedError
+from ._http import HttpResponse, ProtocolError
 from ._local_user import check_server_user
 from ._models import Json
 from ._mutexes import create_mutex
-from ._sockets import Dialer, PlainConnection, TlsConnection, read_tcp_state, set_keepalive
-from ._waiting import NoResponseError
+from ._runtime import Runtime
+from ._sockets import Dialer, read_tcp_state, set_keepalive
 
-_MAX_IDLE_CONNECTIONS = 16
+_MAX_IDLE_CONNECTIONS = 64
 _MAX_DORMANT_CONNECTIONS = 3
 # It exceeds the outages that a session survives. A bound is needed because a proxy also acknowledges.
 _MAX_DORMANCY_SECONDS = 57.0
-_DORMANT_READ_TIMEOUT_SECONDS = 0.001
-_SHEDDING_HEADER = "Lockcell-Shedding"
+_SHEDDING_HEADER = "lockcell-shedding"
 
 
 @dataclass(frozen=True)
 class ConnectionOptions:
+    runtime: Runtime
     # Returns the context for a new connection. None without TLS.
     get_ssl_context: Callable[[], ssl.SSLContext] | None = None
     # Permits the loopback ports of other users.
@@ -38,9 +39,9 @@ class ConnectionOptions:
 
 @dataclass(frozen=True)
 class _DormantConnection:
-    """A connection whose request has timed out. Once its response has arrived, it saves a handshake."""
+    """A connection whose request has timed out or was cancelled. Reusing it later saves a handshake."""
 
-    connection: HTTPConnection
+    connection: Connection
     expires_at: float
     has_renewal: bool
 
@@ -52,7 +53,10 @@ class Endpoint:
     """
 
     def __init__(
-        self, address: str, options: ConnectionOptions, check_cell: Callable[["Endpoint", Json, float], None]
+        self,
+        address: str,
+        options: ConnectionOptions,
+        check_cell: Callable[["Endpoint", Json, float], Awaitable[None]],
     ) -> None:
         scheme = "https" if options.get_ssl_context else "http"
         url = urlsplit(address if "://" in address else f"{scheme}://{address}")
@@ -66,78 +70,74 @@ class Endpoint:
         self.is_shedding = False
         # Set if the member that has answered advertises the address, which is then no load balancer.
         self._is_member_address = False
-        self._dialer = Dialer(url.hostname, url.port)
-        self._options = options
+        self._dialer = Dialer(options.runtime, url.hostname, url.port)
+        self._host, self._options = url.hostname, options
         self._check_cell = check_cell
         self._mutex = create_mutex()
-        self._idle_connections: list[HTTPConnection] = []
+        self._idle_connections: list[Connection] = []
         self._dormant_connections: list[_DormantConnection] = []
-        self._waiting_sockets: set[socket.socket] = set()
+        self._waiting_connections: set[Connection] = set()
         self._is_closed = False
 
     @property
     def round_trip_seconds(self) -> float:
         return self._dialer.round_trip_seconds
 
-    @contextlib.contextmanager
-    def borrow_connection(
-        self, timeout: float, wait: float, is_renewal: bool = False
-    ) -> Iterator[HTTPConnection]:
-        """Yield an open connection. It is reused unless the block closes it, or raises another error than
-        NoResponseError.
+    async def borrow_connection(self, timeout: float, wait: float, is_renewal: bool = False) -> "Loan":
+        """Return a context manager for an open connection.
 
         Reads may take `wait` seconds more than `timeout`; interrupt_waits() ends such reads early.
         """
         if not self._idle_connections:
             self.recover_connections()
-        connection = self._take_idle_connection() or self._connect(timeout)
-        connection_socket = connection.sock
-        is_reusable = is_dormant = False
-        try:
-            connection_socket.settimeout(timeout + wait)
+        connection = self._take_idle_connection() or await self._connect(timeout)
+        connection.timeout = timeout + wait
+        loan = Loan(self, connection, wait > 0, is_renewal)
+        if loan.is_waiting:
             with self._mutex:
-                if wait > 0:
-                    self._waiting_sockets.add(connection_socket)
-                if self._is_closed:
-                    raise ConnectionAbortedError("the client is closed")
-            yield connection
-            is_reusable = connection.sock is not None
-        except NoResponseError:
-            is_dormant = wait == 0  # The close of a connection ends its lock wait or watch.
-            raise
-        finally:
+                self._waiting_connections.add(connection)
+        if self._is_closed:
+            self.end_loan(loan, None)
+            raise ConnectionAbortedError("the client is closed")
+        return loan
+
+    def end_loan(self, loan: "Loan", error: BaseException | None) -> None:
+        """Keep the connection if it is open, and its response is complete or only late."""
+        connection = loan.connection
+        is_reusable = error is None and not connection.is_closed
+        is_late = isinstance(error, TimeoutError | asyncio.CancelledError) and connection.awaits_response
+        # The close of a connection ends its lock wait or watch.
+        is_dormant = is_late and not loan.is_waiting
+        if loan.is_waiting:
             with self._mutex:
-                self._waiting_sockets.discard(connection_socket)
-                if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
-                    self._idle_connections.append(connection)
-                elif is_dormant and len(self._dormant_connections) < _MAX_DORMANT_CONNECTIONS:
-                    set_keepalive(connection_socket, True)
-                    expires_at = read_clock() + _MAX_DORMANCY_SECONDS
-                    self._dormant_connections.append(_DormantConnection(connection, expires_at, is_renewal))
-                else:
-                    connection.close()
-            if self._is_closed:
-                self.disconnect()
+                self._waiting_connections.discard(connection)
+        if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
+            self._idle_connections.append(connection)
+        elif is_dormant and len(self._dormant_connections) < _MAX_DORMANT_CONNECTIONS:
+            set_keepalive(connection.socket, True)
+            dormant = _DormantConnection(connection, read_clock() + _MAX_DORMANCY_SECONDS, loan.is_renewal)
+            with self._mutex:
+                self._dormant_connections.append(dormant)
+        else:
+            connection.close()
+        if self._is_closed:
+            self.disconnect()
 
     def recover_connections(self) -> bool:
         """Make the dormant connections idle whose response has arrived. Return whether one was a success."""
         has_succeeded = False
         for dormant in self._take_dormant_connections():
             connection = dormant.connection
-            try:
-                connection.sock.settimeout(_DORMANT_READ_TIMEOUT_SECONDS)
-                with connection.getresponse() as response:
-                    response.read()
-            except NoResponseError:
-                if read_clock() < dormant.expires_at:
-                    self._dormant_connections.append(dormant)
+            with contextlib.suppress(OSError, ProtocolError):
+                response = connection.poll_response()
+                if response is None and read_clock() < dormant.expires_at:
+                    with self._mutex:
+                        self._dormant_connections.append(dormant)
                     continue
-            except (OSError, HTTPException):
-                pass
-            else:
-                has_succeeded = has_succeeded or response.status < HTTPStatus.TOO_MANY_REQUESTS
-                if connection.sock is not None:
-                    set_keepalive(connection.sock, False)
+                if response and response.status < HTTPStatus.TOO_MANY_REQUESTS:
+                    has_succeeded = True
+                if response and response.keeps_connection:
+                    set_keepalive(connection.socket, False)
                     self._idle_connections.append(connection)
                     continue
             connection.close()
@@ -158,61 +158,73 @@ class Endpoint:
         self.recover_connections()
         with self._mutex:
             return self._is_member_address and any(
-                dormant.has_renewal and read_tcp_state(dormant.connection.sock).is_acknowledged
+                dormant.has_renewal and read_tcp_state(dormant.connection.socket).is_acknowledged
                 for dormant in self._dormant_connections
             )
 
-    def record_response(self, response: HTTPResponse) -> None:
+    def record_response(self, connection: Connection, response: HttpResponse) -> None:
         self.is_shedding = _SHEDDING_HEADER in response.headers
+        if not response.keeps_connection:
+            connection.close()
 
-    def _take_idle_connection(self) -> HTTPConnection | None:
+    def _take_idle_connection(self) -> Connection | None:
         try:
             return self._idle_connections.pop()
         except IndexError:
             return None
 
-    def _connect(self, timeout: float) -> HTTPConnection:
-        connection = self._create_connection(timeout)
-        with contextlib.ExitStack() as cleanup:
-            cleanup.callback(connection.close)
-            self._check_cell(self, self._request_identity(connection), timeout)
-            if connection.sock is None:  # A proxy has closed it after one response.
-                connection.connect()
-                self._check_user(connection.sock)
-            cleanup.pop_all()
+    async def _connect(self, timeout: float) -> Connection:
+        connection = await self._dial(timeout)
+        try:
+            await self._check_cell(self, await self._request_identity(connection), timeout)
+            if connection.is_closed:  # A proxy has closed it after one response.
+                connection = await self._dial(timeout)
+                await self._check_user(connection)
+        except BaseException:
+            connection.close()
+            raise
         return connection
 
-    def _create_connection(self, timeout: float) -> HTTPConnection:
-        connection = (
-            TlsConnection(self.address, timeout=timeout, context=self._options.get_ssl_context())
-            if self._options.get_ssl_context
-            else PlainConnection(self.address, timeout=timeout)
+    async def _dial(self, timeout: float) -> Connection:
+        context = self._options.get_ssl_context() if self._options.get_ssl_context else None
+        connection = Connection(
+            self._options.runtime, await self._dialer.connect(timeout), self.address, timeout
         )
-        connection.dialer = self._dialer
+        try:
+            if context:
+                await connection.start_tls(context, self._host)
+        except BaseException:
+            connection.close()
+            raise
         return connection
 
-    def probe_identity(self, timeout: float) -> Json:
+    async def probe_identity(self, timeout: float) -> Json:
         """Return the replica's identity, whichever cell it belongs to."""
-        with contextlib.closing(self._create_connection(timeout)) as connection:
-            return self._request_identity(connection)
+        with contextlib.closing(await self._dial(timeout)) as connection:
+            return await self._request_identity(connection)
 
-    def fetch_identity(self, timeout: float) -> Json:
+    async def fetch_identity(self, timeout: float) -> Json:
         """Return the identity of a replica of the client's cell."""
-        with self.borrow_connection(timeout, wait=0) as connection:
-            identity = self._request_identity(connection)
-            self._check_cell(self, identity, timeout)
+        with await self.borrow_connection(timeout, wait=0) as connection:
+            identity = await self._request_identity(connection)
+            await self._check_cell(self, identity, timeout)
             return identity
 
-    def _request_identity(self, connection: HTTPConnection) -> Json:
+    async def _request_identity(self, connection: Connection) -> Json:
         """Return the body of /v1/discovery, or an empty object if that is denied.
 
         It fails before any path or content is sent unencrypted to a replica that expects TLS.
         """
-        status, body = self._send_query(connection, "/v1/discovery")
+        await connection.send_request("GET", "/v1/discovery", {})
+        if (await connection.read_head()).keeps_connection:
+            await self._check_user(connection)
+        response = await connection.read_response()
+        self.record_response(connection, response)
+        status, body = response.status, response.body
         if status == HTTPStatus.BAD_REQUEST and not self._options.get_ssl_context:
             raise UnauthenticatedError(f"{self.address} requires TLS; pass credentials or ssl_context")
         if status >= HTTPStatus.TOO_MANY_REQUESTS:
-            raise HTTPException(f"HTTP status {status}: {body[:200]!r}")
+            raise ProtocolError(f"HTTP status {status}: {body[:200]!r}")
         with contextlib.suppress(ValueError, TypeError):
             if status == HTTPStatus.OK:
                 identity = dict(json.loads(body))
@@ -222,17 +234,9 @@ class Endpoint:
                 return identity
         return {}
 
-    def _send_query(self, connection: HTTPConnection, target: str) -> tuple[int, bytes]:
-        connection.request("GET", target)
-        with connection.getresponse() as response:
-            if connection.sock is not None:
-                self._check_user(connection.sock)
-            self.record_response(response)
-            return response.status, response.read()
-
-    def _check_user(self, connection_socket: socket.socket | None) -> None:
-        if connection_socket and not (self._options.get_ssl_context or self._options.is_insecure):
-            check_server_user(connection_socket)
+    async def _check_user(self, connection: Connection) -> None:
+        if not (self._options.get_ssl_context or self._options.is_insecure):
+            await check_server_user(self._options.runtime, connection.socket, connection.timeout)
 
     def disconnect(self) -> None:
         """End the idle and dormant connections, lock waits and watches. Other requests complete."""
@@ -246,13 +250,13 @@ class Endpoint:
             connection.close()
 
     def has_waits(self) -> bool:
-        return bool(self._waiting_sockets)
+        return bool(self._waiting_connections)
 
     def interrupt_waits(self) -> None:
         """Make lock waits and watches on this replica fail, so that they move to another one."""
         with self._mutex:
-            for waiting_socket in self._waiting_sockets.copy():
-                interrupt_socket(waiting_socket)
+            for connection in self._waiting_connections.copy():
+                connection.interrupt()
 
     def close(self) -> None:
         with self._mutex:
@@ -260,8 +264,17 @@ class Endpoint:
         self.disconnect()
 
 
-def interrupt_socket(blocked_socket: socket.socket) -> None:
-    """End a read that blocks in another thread."""
-    with contextlib.suppress(OSError):
-        # SSLSocket.shutdown would also discard the TLS state that the reader is using.
-        socket.socket.shutdown(blocked_socket, socket.SHUT_RDWR)
+@dataclass(slots=True)
+class Loan:
+    """The use of a connection. As a context manager it returns the connection to its endpoint."""
+
+    endpoint: Endpoint
+    connection: Connection
+    is_waiting: bool
+    is_renewal: bool
+
+    def __enter__(self) -> Connection:
+        return self.connection
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self.endpoint.end_loan(self, error)

@@ -5,9 +5,9 @@ import enum
 import logging
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import Self
 
-from . import _waiting
 from ._clock import read_clock
 from ._errors import LockcellError, OutcomeUnknownError, SessionExpiredError, UnavailableError
 from ._request_ids import RequestNumbers, encode_secret
@@ -33,45 +33,49 @@ class SessionState(enum.Enum):
 
 
 class Lease:
-    """Creates and renews a session. Its state follows the clock, so it is correct right after a pause."""
+    """Renews a session. Its state follows the clock, so it is correct right after a pause."""
 
-    def __init__(
-        self,
+    def __init__(self, transport: Transport, secret: str, creation: Response) -> None:
+        self.session_id = int(creation.parse_json()["session_id"])
+        self.cell_id = creation.cell_id
+        self.numbers = RequestNumbers(self.session_id, secret)
+        self.runtime = transport.runtime
+        # At this time the state becomes EXPIRED.
+        self.renew_until = float("inf")
+        # Called after each successful renewal, with the time by which it must return.
+        self.on_renewal: Callable[[float], Awaitable[None]] | None = None
+        self._transport = transport
+        self._headers = encode_secret(secret)
+        self._hedge_delay = self._renewal_timeout = transport.attempt_timeout
+        self._has_warned = False
+        self._close_once = threading.Lock()
+        self._changed = self.runtime.create_condition()
+        self._final_state: SessionState | None = None
+        self._deadline = self._next_renewal_at = creation.sent_at
+        self._extend(creation)
+
+    @classmethod
+    async def create(
+        cls,
         transport: Transport,
         name: str,
         duration: float,
         timeout: float | None = None,
-        on_change: Callable[[SessionState], None] | None = None,
-    ) -> None:
+        on_change: Callable[[SessionState], object] | None = None,
+    ) -> Self:
         secret = secrets.token_hex(16)
-        self._headers = encode_secret(secret)
         body = {"name": name, "lease_ms": round(duration * 1000), "nonce": secrets.token_hex(16)}
-        creation = transport.send(Request("POST", "/v1/sessions", body, self._headers), timeout)
-        self.session_id = int(creation.parse_json()["session_id"])
-        self.cell_id = creation.cell_id
-        self.numbers = RequestNumbers(self.session_id, secret)
-        # At this time the state becomes EXPIRED.
-        self.renew_until = float("inf")
-        # Called after each successful renewal, with the time by which it must return.
-        self.on_renewal: Callable[[float], None] = lambda _: None
-        self._transport = transport
-        self._hedge_delay = self._renewal_timeout = transport.attempt_timeout
-        self._has_warned = False
-        self._close_once = threading.Lock()
-        self._changed = _waiting.Condition()
-        self._final_state: SessionState | None = None
-        self._deadline = self._next_renewal_at = creation.sent_at
-        self._extend(creation)
+        request = Request("POST", "/v1/sessions", body, encode_secret(secret), is_session_request=True)
+        lease = cls(transport, secret, await transport.send(request, timeout))
         try:
-            threading.Thread(target=self._run_renewals, name="lockcell-renewal", daemon=True).start()
+            lease.runtime.spawn("lockcell-renewal", lease._run_renewals)
             if on_change:
-                # A separate thread reports jeopardy while a renewal blocks. A slow callback delays none.
-                threading.Thread(
-                    target=self._report_changes, args=(on_change,), name="lockcell-state", daemon=True
-                ).start()
+                # A separate task reports jeopardy while a renewal waits. A slow callback delays none.
+                lease.runtime.spawn("lockcell-state", lambda: lease._report_changes(on_change))
         except RuntimeError:  # The process is at its thread limit.
-            self.close(transport.attempt_timeout)
+            await lease.close(transport.attempt_timeout)
             raise
+        return lease
 
     def get_state(self) -> SessionState:
         if self._transport.is_inherited:
@@ -105,24 +109,29 @@ class Lease:
                 self._final_state = state
                 self._changed.notify_all()
 
-    def close(self, timeout: float | None = None) -> None:
+    async def close(self, timeout: float | None = None) -> None:
         """End the session in the cell too. If no call does that within its `timeout`, the session expires."""
         self.end(SessionState.CLOSED)
         if self._close_once.acquire(blocking=False):
             target = f"/v1/sessions/{self.session_id}"
-            request = Request("DELETE", target, headers=self._headers, cell_id=self.cell_id)
+            request = Request(
+                "DELETE", target, headers=self._headers, cell_id=self.cell_id, is_session_request=True
+            )
             try:
-                self._transport.send(request, timeout)
+                await self._transport.send(request, timeout)
             except (UnavailableError, OutcomeUnknownError):
                 self._close_once.release()
             except LockcellError:
                 pass
 
-    def send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
+    async def send(
+        self, request: Request, timeout: float | None = None, copies: Copies | None = None
+    ) -> Response:
         """Send a request of the session to the session's cell. Raise SessionExpiredError if it has ended."""
         self.check_not_ended()
+        request = dataclasses.replace(request, cell_id=self.cell_id, is_session_request=True)
         try:
-            return self._transport.send(dataclasses.replace(request, cell_id=self.cell_id), timeout, copies)
+            return await self._transport.send(request, timeout, copies)
         except SessionExpiredError:
             self.end(SessionState.EXPIRED)
             raise
@@ -131,7 +140,7 @@ class Lease:
                 self.check_not_ended()
             raise
 
-    def wait_until(self, predicate: Callable[[], bool], deadline: float = float("inf")) -> bool:
+    async def wait_until(self, predicate: Callable[[], bool], deadline: float = float("inf")) -> bool:
         """Return whether `predicate`, a function of the state, became true before `deadline`."""
         with self._changed:
             while True:
@@ -141,7 +150,7 @@ class Lease:
                 if now >= deadline:
                     return False
                 next_change_at = self._deadline if now < self._deadline else deadline
-                self._changed.wait(min(deadline - now, next_change_at - now, _MAX_WAIT_SECONDS))
+                await self._changed.wait(min(deadline - now, next_change_at - now, _MAX_WAIT_SECONDS))
 
     def _extend(self, response: Response) -> None:
         validity = response.parse_json()["valid_for_ms"] / 1000
@@ -154,35 +163,36 @@ class Lease:
                 self._hedge_delay = min(validity * _HEDGE_DELAY_FRACTION, self._renewal_timeout)
                 self._changed.notify_all()
 
-    def _run_renewals(self) -> None:
+    async def _run_renewals(self) -> None:
         """Hedge each renewal: a shorter timeout would fail all renewals on a slow link."""
 
         def is_settled() -> bool:
             return self.has_ended() or self._deadline > previous_deadline
 
-        while not self.wait_until(self.has_ended, self._next_renewal_at):
+        while not await self.wait_until(self.has_ended, self._next_renewal_at):
             previous_deadline, endpoint = self._deadline, self._transport.get_current_endpoint()
             try:
-                threading.Thread(target=self._send_renewal, name="lockcell-renewal-copy", daemon=True).start()
+                self.runtime.spawn("lockcell-renewal-copy", self._send_renewal)
             except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
-                self._send_renewal()
-            if not self.wait_until(is_settled, read_clock() + self._hedge_delay):
+                await self._send_renewal()
+            if not await self.wait_until(is_settled, read_clock() + self._hedge_delay):
                 self._transport.demote_endpoint(endpoint)
 
-    def _send_renewal(self) -> None:
+    async def _send_renewal(self) -> None:
         renewal = Request(
             "POST", f"/v1/sessions/{self.session_id}/renew", headers=self._headers, is_renewal=True
         )
         try:
-            self._extend(self.send(renewal, self._renewal_timeout))
+            self._extend(await self.send(renewal, self._renewal_timeout))
         except LockcellError as error:
             if not (self.has_ended() or self._has_warned) and read_clock() >= self._next_renewal_at:
                 self._has_warned = True
                 logger.warning("renewal of session %d failed: %s", self.session_id, error)
         else:
-            self.on_renewal(self._next_renewal_at)
+            if self.on_renewal:
+                await self.on_renewal(self._next_renewal_at)
 
-    def _report_changes(self, on_change: Callable[[SessionState], None]) -> None:
+    async def _report_changes(self, on_change: Callable[[SessionState], object]) -> None:
         state = SessionState.SAFE
 
         def has_changed() -> bool:
@@ -191,8 +201,7 @@ class Lease:
             return state is not previous_state
 
         while state in (SessionState.SAFE, SessionState.JEOPARDY):
-            self.wait_until(has_changed)
-            try:
-                on_change(state)
-            except BaseException:
-                logger.exception("on_state_change of session %d failed", self.session_id)
+            await self.wait_until(has_changed)
+            result = await self.runtime.call_function(on_change, state)
+            if result.error:
+                logger.error("on_state_change of session %d failed", self.session_id, exc_info=result.error)

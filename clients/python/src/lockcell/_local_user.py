@@ -8,6 +8,8 @@ import struct
 import sys
 import time
 
+from ._runtime import Runtime
+
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
@@ -27,13 +29,13 @@ class OtherUserError(ConnectionRefusedError):
     """The endpoint is a loopback port of a user other than this process's and root."""
 
 
-def check_server_user(connection: socket.socket) -> None:
+async def check_server_user(runtime: Runtime, connection: socket.socket, timeout: float) -> None:
     """Raise OtherUserError, unless the kernel does not show the other end."""
-    deadline = time.monotonic() + (connection.gettimeout() or 0)
+    deadline = time.monotonic() + timeout
     while (user_id := _find_server_user(connection)) == _NO_OWNER:
         if time.monotonic() >= deadline:
             raise ConnectionResetError("the server has closed the connection, or has not accepted it")
-        time.sleep(_ACCEPT_POLL_SECONDS)
+        await runtime.sleep(_ACCEPT_POLL_SECONDS)
     if user_id and user_id != os.geteuid():
         raise OtherUserError(
             f"the port belongs to another user (ID {user_id}): without TLS or insecure=True, "

@@ -1,12 +1,10 @@
 """A worker's participation in its group during one session."""
 
 import contextlib
-import threading
 from collections import deque
 from dataclasses import dataclass
 from typing import TypeVar
 
-from . import _waiting
 from ._errors import (
     HistoryCompactedError,
     InvalidArgumentError,
@@ -22,7 +20,7 @@ from ._models import Json
 from ._preparation import PreparationTask, Preparer
 from ._shard import Handler, ShardSteps, ShardTask, draw_retry_delay
 from ._transport import Request, Transport, build_target
-from ._watch import Watch
+from ._watch import Watch, open_watch
 
 _MAX_SHARDS_PER_REQUEST = 256
 _DEFAULT_PREPARE_TIMEOUT_MS = 30_000
@@ -44,11 +42,11 @@ class WorkerConfig:
 
 
 class Membership:
-    """Creates a session and joins the group. One call of serve() must follow. Safe for concurrent use."""
+    """One call of join(), and then one of serve(), must follow its creation. Safe for concurrent use."""
 
     def __init__(self, transport: Transport, config: WorkerConfig) -> None:
         self._transport, self._config = transport, config
-        self._changed = _waiting.Condition()
+        self._changed = transport.runtime.create_condition()
         # By sequencer, each grant from its event until the cell has confirmed its release.
         self._tasks: dict[int, ShardTask] = {}
         self._running_count = 0
@@ -61,28 +59,32 @@ class Membership:
         self._prepare_timeout_ms = _DEFAULT_PREPARE_TIMEOUT_MS
         self._is_leaving = self._is_stopped = False
         self._watch: Watch | None = None
-        self._lease = Lease(transport, config.name, config.lease, on_change=self._apply_lease_state)
+
+    async def join(self) -> None:
+        """Create a session, and join the group with it."""
+        name, duration = self._config.name, self._config.lease
+        self._lease = await Lease.create(self._transport, name, duration, on_change=self._apply_lease_state)
         try:
-            threading.Thread(target=self._run_requests, name="lockcell-shard-releases", daemon=True).start()
+            self._transport.runtime.spawn("lockcell-shard-releases", self._run_requests)
             # A shard that the cell granted before the watch is open would be unserved until then.
             with contextlib.suppress(InvalidArgumentError, PermissionDeniedError):  # The join reports these.
-                self._watch = self._open_watch()
-            self._send_join()
+                self._watch = await self._open_watch()
+            await self._send_join()
         except BaseException:
-            self.cancel_join()
+            await self.cancel_join()
             raise
 
-    def cancel_join(self) -> None:
+    async def cancel_join(self) -> None:
         """End the membership, in place of serve()."""
         self.stop()
-        self._lease.close(self._transport.attempt_timeout)
+        await self._lease.close(self._transport.attempt_timeout)
 
-    def serve(self) -> None:
+    async def serve(self) -> None:
         """Run handlers until the membership ends. The session is closed after every handler has returned."""
         try:
             while not self._has_ended():
                 with contextlib.suppress(HistoryCompactedError, UnavailableError):
-                    self._follow_events()
+                    await self._follow_events()
                 self._watch = None
         except (NotFoundError, SessionExpiredError):
             pass  # The session is no longer a worker.
@@ -93,12 +95,12 @@ class Membership:
         finally:
             self.stop()
             with self._changed:
-                self._changed.wait_for(lambda: self._running_count == 0)
-            self._lease.close()
+                await self._changed.wait_for(lambda: self._running_count == 0)
+            await self._lease.close()
 
-    def repeat_close(self) -> None:
+    async def repeat_close(self) -> None:
         """Follows serve(). The cell keeps a session through an outage, and counts its expiry as a crash."""
-        self._lease.close(self._transport.attempt_timeout)
+        await self._lease.close(self._transport.attempt_timeout)
 
     def leave(self) -> None:
         """Make the cell revoke every shard, after it has chosen the next owner."""
@@ -117,7 +119,7 @@ class Membership:
                 self._cancel_preparation(index)
             self._changed.notify_all()
         if watch := self._watch:
-            watch.close()
+            watch._stop()
 
     def _has_ended(self) -> bool:
         return self._is_stopped or self._lease.has_ended()
@@ -133,31 +135,31 @@ class Membership:
             for task in list(self._tasks.values()):
                 task.apply_lease_state()
 
-    def _send(
+    async def _send(
         self, method: str, target: str, fields: Json | None = None, timeout: float | None = None
     ) -> None:
         body = None if fields is None else {"session_id": str(self._lease.session_id), **fields}
         with self._lease.numbers.allocate_id() as request_id:
-            self._lease.send(Request(method, target, body, request_id=request_id), timeout)
+            await self._lease.send(Request(method, target, body, request_id=request_id), timeout)
 
-    def _send_join(self) -> None:
+    async def _send_join(self) -> None:
         target, fields = build_target("group-workers", self._config.path), self._config.join_fields
         # A worker without `prepare` answers too, which shows that it is alive before a shard is revoked.
-        self._send("POST", target, {**fields, "host": self._config.host, "prepares": True})
+        await self._send("POST", target, {**fields, "host": self._config.host, "prepares": True})
 
     def _build_worker_target(self) -> str:
         return build_target("group-workers", self._config.path, session_id=self._lease.session_id)
 
-    def _read_grants(self) -> int:
+    async def _read_grants(self) -> int:
         """Apply the worker's current grants and preparations, and return their revision."""
-        body = self._lease.send(Request("GET", self._build_worker_target())).parse_json()
+        body = (await self._lease.send(Request("GET", self._build_worker_target()))).parse_json()
         self._prepare_timeout_ms = body.get("prepare_timeout_ms") or _DEFAULT_PREPARE_TIMEOUT_MS
         grants = {int(grant["sequencer"]): grant for grant in body["grants"]}
         with self._changed:
             for sequencer in self._tasks.keys() - grants.keys():
                 self._tasks[sequencer].revoke()
         for sequencer, grant in grants.items():
-            self._apply_grant(grant["index"], sequencer, grant["revoked"])
+            await self._apply_grant(grant["index"], sequencer, grant["revoked"])
         revisions = {item["index"]: int(item["revision"]) for item in body.get("preparations", [])}
         with self._changed:
             for index in self._preparations.keys() - revisions.keys():
@@ -166,15 +168,15 @@ class Membership:
             self._apply_preparation(index, revision)
         return int(body["revision"])
 
-    def _open_watch(self) -> Watch:
+    async def _open_watch(self) -> Watch:
         path = f"{self._config.path}/workers/{self._lease.session_id}"
-        return Watch(self._transport, path, None, recursive=False, locks=True)
+        return await open_watch(self._transport, path, None, recursive=False, locks=True)
 
-    def _follow_events(self) -> None:
+    async def _follow_events(self) -> None:
         """Read the worker's grants, and then apply the events that follow the read."""
-        with self._watch or self._open_watch() as self._watch:
-            read_revision = self._read_grants()
-            while not self._is_stopped and (event := next(self._watch, None)):
+        async with self._watch or await self._open_watch() as self._watch:
+            read_revision = await self._read_grants()
+            while not self._is_stopped and (event := await self._watch._take_event()):
                 if event.revision <= read_revision:
                     continue
                 if event.type == "worker_left":
@@ -186,7 +188,7 @@ class Membership:
                 elif event.type == "shard_prepare_cancelled":
                     self._cancel_preparation(event.shard_index)
                 elif event.type in ("shard_granted", "shard_revoked") and event.sequencer is not None:
-                    self._apply_grant(event.shard_index, event.sequencer, event.type == "shard_revoked")
+                    await self._apply_grant(event.shard_index, event.sequencer, event.type == "shard_revoked")
 
     def _apply_preparation(self, index: int, revision: int) -> None:
         with self._changed:
@@ -194,7 +196,9 @@ class Membership:
             if self._is_stopped or (known and known.revision == revision):
                 return
             self._cancel_preparation(index)
-            preparation = PreparationTask(index, revision, self._apply_preparation_result)
+            preparation = PreparationTask(
+                self._transport.runtime, index, revision, self._apply_preparation_result
+            )
             self._preparations[index] = preparation
         preparation.start(self._config.prepare)
 
@@ -213,7 +217,7 @@ class Membership:
             elif task := self._tasks.get(preparation.sequencer):
                 task.apply_preparation_result()
 
-    def _apply_grant(self, index: int, sequencer: int, is_revoked: bool) -> None:
+    async def _apply_grant(self, index: int, sequencer: int, is_revoked: bool) -> None:
         with self._changed:
             is_new = sequencer not in self._tasks
             if is_new:
@@ -226,22 +230,26 @@ class Membership:
             if is_revoked or self._is_stopped:
                 self._revoke_task(task)
         if is_new:
-            self._start_task(task)
+            await self._start_task(task)
 
     def _revoke_task(self, task: ShardTask) -> None:
         task.revoke()
         if self._unstarted_tasks.pop(task.sequencer, None):
             self._queue_release(task)
 
-    def _start_task(self, task: ShardTask) -> None:
+    async def _start_task(self, task: ShardTask) -> None:
         """Start the thread of `task` if it still needs one, or report that this has failed."""
+        config = self._config
+        steps = ShardSteps(
+            config.prepare, self._prepare_timeout_ms / 1000, config.handler, self._report_failure
+        )
         with self._changed:
             if self._is_stopped or task.sequencer not in self._unstarted_tasks:
                 return
             try:
-                threading.Thread(
-                    target=self._run_task, args=(task,), name="lockcell-shard", daemon=True
-                ).start()
+                self._transport.runtime.spawn(
+                    "lockcell-shard", lambda: task.run(steps), on_exit=lambda: self._finish_task(task)
+                )
             except RuntimeError as error:  # The process is at its thread limit.
                 failure = f"the handler was not started: {error}"
             else:
@@ -251,20 +259,12 @@ class Membership:
             if not task.schedule_report():
                 return
         logger.error("shard %d of group %r: %s", task.index, self._config.path, failure)
-        self._report_failure(task, failure)
+        await self._report_failure(task, failure)
 
-    def _run_task(self, task: ShardTask) -> None:
-        config = self._config
-        try:
-            task.run(
-                ShardSteps(
-                    config.prepare, self._prepare_timeout_ms / 1000, config.handler, self._report_failure
-                )
-            )
-        finally:
-            with self._changed:
-                self._running_count -= 1
-                self._queue_release(task)
+    def _finish_task(self, task: ShardTask) -> None:
+        with self._changed:
+            self._running_count -= 1
+            self._queue_release(task)
 
     def _queue_release(self, task: ShardTask) -> None:
         if task.preparation:
@@ -272,26 +272,26 @@ class Membership:
         self._unsent_releases.append(task)
         self._changed.notify_all()
 
-    def _report_failure(self, task: ShardTask, message: str) -> None:
+    async def _report_failure(self, task: ShardTask, message: str) -> None:
         fields = {**_encode_grant(task), "message": _sanitize_failure(message)}
         with contextlib.suppress(LockcellError):  # A handler that keeps failing is reported again.
-            if not self._send_report("shard-failures", fields):
+            if not await self._send_report("shard-failures", fields):
                 task.reschedule_report()
 
-    def _send_report(self, route: str, fields: Json) -> bool:
+    async def _send_report(self, route: str, fields: Json) -> bool:
         """Return whether the cell has answered within one attempt timeout.
 
         It refuses reports while its disks are exhausted, which must delay no handler and no release for long.
         """
         try:
-            self._send(
+            await self._send(
                 "POST", build_target(route, self._config.path), fields, self._transport.attempt_timeout
             )
         except (UnavailableError, OutcomeUnknownError):
             return False
         return True
 
-    def _run_requests(self) -> None:
+    async def _run_requests(self) -> None:
         """Send the request to leave, and the releases and the results of preparations in batches.
 
         In between, start the tasks that have no thread. After stop(), which closes the watch, poll for
@@ -308,28 +308,28 @@ class Membership:
 
         while self._needs_requests():
             with self._changed:
-                is_idle = not self._changed.wait_for(has_work, draw_retry_delay())
+                is_idle = not await self._changed.wait_for(has_work, draw_retry_delay())
                 batch = _take_batch(self._unsent_releases)
                 # A shard is unserved while its release waits, but not while its preparation does.
                 preparations = [] if batch else _take_batch(self._unsent_preparations)
             if must_leave():
                 has_left = True
-                self._send_until_answered("DELETE", self._build_worker_target())
+                await self._send_until_answered("DELETE", self._build_worker_target())
             if batch:
-                self._send_releases(batch)
+                await self._send_releases(batch)
             if preparations:
-                self._send_preparations(preparations)
+                await self._send_preparations(preparations)
             for task in self._unstarted_tasks.copy().values():
                 if not has_work():
-                    self._start_task(task)
+                    await self._start_task(task)
             if is_idle and self._is_stopped:
                 with contextlib.suppress(LockcellError):
-                    self._read_grants()
+                    await self._read_grants()
 
-    def _send_preparations(self, batch: list[PreparationTask]) -> None:
+    async def _send_preparations(self, batch: list[PreparationTask]) -> None:
         """Without an answer, queue those again that the cell still awaits."""
         try:
-            if self._send_report(
+            if await self._send_report(
                 "shard-preparations", {"preparations": list(map(_encode_preparation, batch))}
             ):
                 return
@@ -341,17 +341,17 @@ class Membership:
                 item for item in batch if self._preparations.get(item.index) is item
             )
 
-    def _send_releases(self, batch: list[ShardTask]) -> None:
+    async def _send_releases(self, batch: list[ShardTask]) -> None:
         target = build_target("shard-releases", self._config.path)
-        self._send_until_answered("POST", target, {"grants": [_encode_grant(task) for task in batch]})
+        await self._send_until_answered("POST", target, {"grants": [_encode_grant(task) for task in batch]})
         with self._changed:
             for task in batch:
                 del self._tasks[task.sequencer]
 
-    def _send_until_answered(self, method: str, target: str, fields: Json | None = None) -> None:
+    async def _send_until_answered(self, method: str, target: str, fields: Json | None = None) -> None:
         while self._needs_requests():
             try:
-                return self._send(method, target, fields)
+                return await self._send(method, target, fields)
             except (UnavailableError, OutcomeUnknownError):
                 continue
             except LockcellError as error:

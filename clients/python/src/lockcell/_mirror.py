@@ -1,18 +1,16 @@
 """A copy of a subtree that follows the cell."""
 
 import random
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
-from . import _waiting
 from ._errors import LockcellError, UnavailableError
 from ._models import File
 from ._snapshot import Snapshot, apply_entries
-from ._transport import Request, Transport, build_target
-from ._watch import Watch
+from ._transport import Transport, build_target
+from ._watch import Watch, open_watch
 
 # An idle mirror refreshes at this interval, which keeps its cursor within the retained history.
 _REFRESH_INTERVAL_SECONDS = 5.0
@@ -30,22 +28,22 @@ class _WorkingCopy:
         # The copy of _files in the last snapshot, or None if _files has changed since.
         self._published_files: dict[str, File] | None = None
 
-    def refresh(self) -> Snapshot:
+    async def refresh(self) -> Snapshot:
         """Return a state that the cell had during the call."""
         # The copy that a failed call left incomplete is completed at a revision from that call.
         while not self._is_complete:
-            self._apply_update()
+            await self._apply_update()
         start_time = time.time()
-        revision = self._apply_update()
+        revision = await self._apply_update()
         while not self._is_complete:
-            revision = self._apply_update()
+            revision = await self._apply_update()
         if self._published_files is None:
             self._published_files = self._files.copy()
         return Snapshot(self._published_files, revision, start_time)
 
-    def _apply_update(self) -> int:
+    async def _apply_update(self) -> int:
         target = build_target("trees", self._path, cursor=self._cursor)
-        update = self._transport.send(Request("GET", target)).parse_json()
+        update = await self._transport.read_json(target)
         if update["clears_copy"]:
             self._files, self._published_files = {}, None
         if apply_entries(self._files, update["files"]):
@@ -63,30 +61,33 @@ class _RefreshResult:
 
 
 class Mirror:
-    """The file at a path and all files below it, from Client.mirror(). Safe for concurrent use by threads.
+    """The file at a path and all files below it, from Client.mirror().
 
-    It exposes only states that the cell had at one revision, and may skip some. Two background threads keep
-    it current across failovers, compacted history and a restore. As a context manager it closes itself.
+    It exposes only states that the cell had at one revision, and may skip some. It stays current across
+    failovers, compacted history and a restore. As a context manager it closes itself.
     """
 
     def __init__(self, transport: Transport, path: str) -> None:
         transport.check_not_inherited()
         self._transport, self._path = transport, path
-        self._condition = _waiting.Condition()
+        self._condition = transport.runtime.create_condition()
         self._result = _RefreshResult(0, Snapshot({}, 0, 0))
         self._started_count = 0
         self._is_refresh_requested = False
         self._is_closed = False
         self._watch: Watch | None = None
+
+    async def _open(self) -> Self:
         try:
             for run in (self._run_refreshes, self._run_watches):
-                threading.Thread(target=run, name="lockcell-mirror", daemon=True).start()
-            self.read()
+                self._transport.runtime.spawn("lockcell-mirror", run)
+            await self.read()
         except BaseException:
-            self.close()
+            self._stop()
             raise
+        return self
 
-    def read(self) -> Snapshot:
+    async def read(self) -> Snapshot:
         """Return a snapshot that reflects every write that was acknowledged before the call.
 
         If nothing has changed, that takes one small round trip, which concurrent calls share.
@@ -94,7 +95,7 @@ class Mirror:
         self._transport.check_not_inherited()
         earlier_count = self._started_count
         self._request_refresh()
-        result = self._wait_for_result(lambda result: result.number > earlier_count)
+        result = await self._wait_for_result(lambda result: result.number > earlier_count)
         if result.error:
             raise result.error
         return result.snapshot
@@ -103,7 +104,7 @@ class Mirror:
         """Return the newest snapshot without a request. Its `confirmed_at` shows how stale it can be."""
         return self._result.snapshot
 
-    def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Snapshot:
+    async def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Snapshot:
         """Return the newest snapshot once a file has changed since `previous`, or raise TimeoutError.
 
         It also returns after the mirror had to read all files again. After an error the mirror stays usable.
@@ -114,28 +115,31 @@ class Mirror:
         def has_change(result: _RefreshResult) -> bool:
             return result.snapshot._files is not previous._files
 
-        result = self._wait_for_result(
+        result = await self._wait_for_result(
             lambda result: has_change(result) or (result.error is not None and result is not earlier), timeout
         )
         if result.error and not has_change(result):
             raise result.error
         return result.snapshot
 
-    def close(self) -> None:
-        """Stop the mirror. Its snapshots stay valid. A signal handler may call this."""
+    async def close(self) -> None:
+        """Stop the mirror. Its snapshots stay valid."""
+        self._stop()
+
+    def _stop(self) -> None:
         if self._transport.is_inherited:
             return
         with self._condition:
             self._is_closed = True
             self._condition.notify_all()
         if watch := self._watch:
-            watch.close()
+            watch._stop()
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     def _has_ended(self) -> bool:
         return self._is_closed or self._transport.is_closed
@@ -146,22 +150,24 @@ class Mirror:
                 self._is_refresh_requested = True
                 self._condition.notify_all()
 
-    def _wait_for_result(
+    async def _wait_for_result(
         self, is_accepted: Callable[[_RefreshResult], bool], timeout: float | None = None
     ) -> _RefreshResult:
         with self._condition:
-            if not self._condition.wait_for(lambda: self._has_ended() or is_accepted(self._result), timeout):
+            if not await self._condition.wait_for(
+                lambda: self._has_ended() or is_accepted(self._result), timeout
+            ):
                 raise TimeoutError(f"no file at or below {self._path!r} changed within {timeout} seconds")
             result = self._result
         if self._has_ended():
             raise UnavailableError("the mirror or the client is closed")
         return result
 
-    def _run_refreshes(self) -> None:
+    async def _run_refreshes(self) -> None:
         copy = _WorkingCopy(self._transport, self._path)
         while True:
             with self._condition:
-                self._condition.wait_for(
+                await self._condition.wait_for(
                     lambda: self._is_refresh_requested or self._has_ended(), _REFRESH_INTERVAL_SECONDS
                 )
                 if self._has_ended():
@@ -170,24 +176,25 @@ class Mirror:
                 self._is_refresh_requested = False
                 self._started_count += 1
             try:
-                result = _RefreshResult(self._started_count, copy.refresh())
+                result = _RefreshResult(self._started_count, await copy.refresh())
             except Exception as error:
                 result = _RefreshResult(self._started_count, self._result.snapshot, error)
             with self._condition:
                 self._result = result
                 self._condition.notify_all()
 
-    def _run_watches(self) -> None:
+    async def _run_watches(self) -> None:
         """Request a refresh for each event. The events are not applied, so a lost one does no harm."""
         while not self._has_ended():
             try:
-                with Watch(self._transport, self._path, None, recursive=True, locks=False) as self._watch:
+                self._watch = await open_watch(self._transport, self._path, None, recursive=True, locks=False)
+                async with self._watch:
                     self._request_refresh()
-                    while not self._has_ended() and next(self._watch, None):
+                    while not self._has_ended() and await self._watch._take_revision():
                         self._request_refresh()
             except LockcellError:
                 self._request_refresh()
                 with self._condition:
                     delay = random.uniform(0, _MAX_WATCH_RETRY_DELAY_SECONDS)
-                    self._condition.wait_for(self._has_ended, delay)
-        self.close()
+                    await self._condition.wait_for(self._has_ended, delay)
+        self._stop()

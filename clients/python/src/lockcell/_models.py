@@ -18,6 +18,16 @@ class Fence(Protocol):
     def sequencer(self) -> int: ...
 
 
+class EphemeralOwner(Protocol):
+    """A Session of either API."""
+
+    @property
+    def id(self) -> int: ...
+
+    @property
+    def secret(self) -> str: ...
+
+
 @dataclass(frozen=True)
 class Grant:
     """One grant of the lock at `path`."""

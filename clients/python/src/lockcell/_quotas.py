@@ -31,25 +31,25 @@ class QuotaMethods:
     _transport: Transport
     _writer: Writer
 
-    def set_path_quota(self, path: str, *, max_stored_bytes: int) -> None:
+    async def set_path_quota(self, path: str, *, max_stored_bytes: int) -> None:
         """Limit the files at and below `path`. 0 removes the limit."""
-        self._change_quota({"path": path, "max_stored_bytes": max_stored_bytes})
+        await self._change_quota({"path": path, "max_stored_bytes": max_stored_bytes})
 
-    def set_principal_quota(
+    async def set_principal_quota(
         self, principal: str, *, max_sessions: int | None = None, max_lock_claims: int | None = None
     ) -> None:
         """Change the given limits of `principal`. 0 removes a limit."""
-        self._change_quota(
+        await self._change_quota(
             {"principal": principal, "max_sessions": max_sessions, "max_lock_claims": max_lock_claims}
         )
 
-    def list_quotas(self) -> list[Quota]:
+    async def list_quotas(self) -> list[Quota]:
         """Return the quotas that this client may see."""
-        body = self._transport.send(Request("GET", "/v1/quotas")).parse_json()
+        body = await self._transport.read_json("/v1/quotas")
         return [
             Quota(**{field.name: quota[field.name] for field in fields(Quota) if field.name in quota})
             for quota in body["paths"] + body["principals"]
         ]
 
-    def _change_quota(self, change: Json) -> None:
-        self._writer.send(Request("PATCH", "/v1/quotas", change), None)
+    async def _change_quota(self, change: Json) -> None:
+        await self._writer.send(Request("PATCH", "/v1/quotas", change), None)

@@ -1,6 +1,7 @@
 """The IDs under which the copies of a mutation take effect at most once."""
 
 import itertools
+import operator
 import weakref
 from dataclasses import dataclass
 
@@ -48,7 +49,10 @@ class RequestNumbers:
         self._counter = itertools.count(1)
         # The references are weak, so an ID is also acknowledged if a KeyboardInterrupt skips acknowledge().
         self._outstanding: set[weakref.ref[NumberedId]] = set()
-        self._retained: list[NumberedId] = []
+        self._retained: set[NumberedId] = set()
+        # The IDs that were outstanding at some time, by ascending number, and the index of the first that may
+        # still be. Every later ID has a higher number. It is one attribute, so that threads need no mutex.
+        self._sorted: tuple[list[tuple[int, weakref.ref[NumberedId]]], int] = ([], 0)
 
     def allocate_id(self) -> NumberedId:
         # Until it has its number, the ID prevents every acknowledgement.
@@ -59,16 +63,26 @@ class RequestNumbers:
 
     def acknowledge(self, request_id: NumberedId) -> None:
         """Let later requests tell the cell to drop the result of `request_id`."""
-        self._outstanding.discard(weakref.ref(request_id))
+        if request_id not in self._retained:
+            self._outstanding.discard(weakref.ref(request_id))
 
     def retain_result(self, request_id: NumberedId) -> None:
         """Keep `request_id` outstanding until the session ends."""
-        self._retained.append(request_id)
+        self._retained.add(request_id)
 
     def get_lowest_outstanding(self) -> int:
         """Return 1, which acknowledges nothing, if no number is outstanding."""
-        request_ids = (reference() for reference in self._outstanding.copy())
-        return min((request_id.number for request_id in request_ids if request_id), default=1)
+        entries, index = self._sorted
+        while index < len(entries) and entries[index][1] not in self._outstanding:
+            index += 1
+        if index == len(entries):
+            entries = [
+                (found.number, reference) for reference in self._outstanding.copy() if (found := reference())
+            ]
+            entries.sort(key=operator.itemgetter(0))
+            index = 0
+        self._sorted = (entries, index)
+        return entries[index][0] if entries else 1
 
 
 def encode_secret(secret: str) -> dict[str, str]:

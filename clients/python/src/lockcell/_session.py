@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Self, TypeVar
 
 from ._claims import RETRY_DELAY_SECONDS, Claim, Claims
@@ -16,6 +16,7 @@ from ._errors import (
 )
 from ._lease import Lease, SessionState
 from ._models import Json
+from ._opening import opens_resource
 from ._transport import Copies, Request, Response, Transport, build_target
 
 # A wait is a series of polls of this length, so that a silent replica is noticed and no proxy times out.
@@ -50,7 +51,8 @@ class Session:
         """The current state. It needs no response from the cell."""
         return self._lease.get_state()
 
-    def acquire(
+    @opens_resource
+    async def acquire(
         self,
         path: str,
         *,
@@ -62,51 +64,43 @@ class Session:
         """Wait in the lock's queue and return the grant, or raise LockHeldError after `timeout` seconds.
 
         `value` is shown to readers of the lock. If the session expires or is revoked, nobody gets the lock
-        for `lock_delay` seconds. After any exception, the session ends up neither holder nor waiter.
+        for `lock_delay` seconds. After any exception or cancellation, the session ends up neither holder
+        nor waiter.
         """
         claim = Claim(path)
         try:
-            return self._acquire_claim(claim, timeout, shared, value, lock_delay)
+            return await self._acquire_claim(claim, timeout, shared, value, lock_delay)
         except BaseException:
             claim.is_abandoned = True
             self._claims.start_undo(claim)
             raise
 
-    def run_with_lock(
+    async def run_with_lock(
         self,
         path: str,
-        function: Callable[["Lock"], _Result],
+        function: Callable[["Lock"], Awaitable[_Result]],
         *,
         timeout: float | None = None,
         shared: bool = False,
         value: str = "",
         lock_delay: float = 0,
     ) -> _Result:
-        """Acquire the lock as acquire() does, call `function` with it, release it and return the result.
+        """Acquire the lock as acquire() does, await `function` with it, release it and return the result."""
+        async with self.acquire(
+            path, timeout=timeout, shared=shared, value=value, lock_delay=lock_delay
+        ) as lock:
+            return await function(lock)
 
-        The lock is released after a KeyboardInterrupt at any location. A `with` statement cannot ensure that,
-        because CPython can raise the exception before `__enter__` or `__exit__` has begun.
-        """
-        claim = Claim(path)
-        try:
-            with self._acquire_claim(claim, timeout, shared, value, lock_delay) as lock:
-                return function(lock)
-        except BaseException:
-            if not claim.is_abandoned:
-                claim.is_abandoned = True
-                self._claims.start_undo(claim)
-            raise
-
-    def try_acquire(
+    async def try_acquire(
         self, path: str, *, shared: bool = False, value: str = "", lock_delay: float = 0
     ) -> "Lock | None":
         """Return the grant, or None if the lock is held."""
         try:
-            return self.acquire(path, timeout=0, shared=shared, value=value, lock_delay=lock_delay)
+            return await self.acquire(path, timeout=0, shared=shared, value=value, lock_delay=lock_delay)
         except LockHeldError:
             return None
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Release the locks and delete the ephemeral files at once.
 
         If the cell is unavailable, this returns after the client's timeout and the lease expires instead.
@@ -114,15 +108,15 @@ class Session:
         if self._transport.is_inherited:
             return
         self._on_close(self)
-        self._lease.close()
+        await self._transport.runtime.shield(self._lease.close())
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
-    def _acquire_claim(
+    async def _acquire_claim(
         self, claim: Claim, timeout: float | None, shared: bool, value: str, lock_delay: float
     ) -> "Lock":
         """The caller must abandon `claim` after any exception."""
@@ -136,23 +130,25 @@ class Session:
         }
         target = build_target("locks" if timeout == 0 else "lock-queue", claim.path)
         deadline = read_clock() + (float("inf") if timeout is None else timeout)
-        self._claims.add(claim)
-        return self._request_grant(claim, target, body, deadline)
+        await self._claims.add(claim)
+        return await self._request_grant(claim, target, body, deadline)
 
-    def _request_grant(self, claim: Claim, target: str, body: Json, deadline: float) -> "Lock":
+    async def _request_grant(self, claim: Claim, target: str, body: Json, deadline: float) -> "Lock":
         path = claim.path
         with self._lease.numbers.allocate_id() as acquire_id:
             number = acquire_id.number
             claim.undo = lambda timeout: self._leave_queue(path, number, release=True, timeout=timeout)
             try:
-                response = self._send_acquire(Request("POST", target, body, request_id=acquire_id), deadline)
+                response = await self._send_acquire(
+                    Request("POST", target, body, request_id=acquire_id), deadline
+                )
             except (RejectedError, UnavailableError):
                 claim.undo = None
                 raise
         sequencer = (
             _parse_sequencer(response)
-            or self._poll_queue(path, deadline)
-            or self._leave_queue(path, number, release=False)
+            or await self._poll_queue(path, deadline)
+            or await self._leave_queue(path, number, release=False)
         )
         if not sequencer:
             claim.undo = None
@@ -160,33 +156,35 @@ class Session:
         claim.undo = lambda timeout: self._send_release(path, sequencer, timeout)
         lock = Lock(claim, sequencer, self._lease, self._claims)
         # The reply may have been delayed past the lease, and the caller is about to use the lock.
-        lock.wait_until_valid()
+        await lock.wait_until_valid()
         return lock
 
-    def _send_acquire(self, request: Request, deadline: float) -> Response:
+    async def _send_acquire(self, request: Request, deadline: float) -> Response:
         """Retry beyond the client's timeout until `deadline`, for as long as the session lives."""
         copies = Copies()
         while True:
             try:
-                return self._lease.send(request, copies=copies)
+                return await self._lease.send(request, copies=copies)
             except (UnavailableError, OutcomeUnknownError):
                 if read_clock() >= deadline:
                     raise
             # A refusal after an unanswered copy is an unknown outcome that needed no timeout.
-            self._lease.wait_until(self._lease.has_ended, read_clock() + RETRY_DELAY_SECONDS)
+            await self._lease.wait_until(self._lease.has_ended, read_clock() + RETRY_DELAY_SECONDS)
 
-    def _poll_queue(self, path: str, deadline: float) -> int:
+    async def _poll_queue(self, path: str, deadline: float) -> int:
         """Return the sequencer of the grant, or 0 at `deadline`."""
         target = build_target("lock-queue", path, session_id=self.id)
         while (now := read_clock()) < deadline:
             # The session keeps its position during an outage, for as long as it lives.
             with contextlib.suppress(UnavailableError):
                 poll = Request("GET", target, wait_deadline=min(deadline, now + _POLL_SECONDS))
-                if sequencer := _parse_sequencer(self._lease.send(poll, self._transport.attempt_timeout)):
+                if sequencer := _parse_sequencer(
+                    await self._lease.send(poll, self._transport.attempt_timeout)
+                ):
                     return sequencer
         return 0
 
-    def _leave_queue(
+    async def _leave_queue(
         self, path: str, acquire_number: int, *, release: bool, timeout: float | None = None
     ) -> int:
         """Undo or prevent an acquire. Without `release`, keep a grant and return its sequencer."""
@@ -195,13 +193,13 @@ class Session:
         )
         with self._lease.numbers.allocate_id() as request_id:
             return _parse_sequencer(
-                self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
+                await self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
             )
 
-    def _send_release(self, path: str, sequencer: int, timeout: float | None) -> None:
+    async def _send_release(self, path: str, sequencer: int, timeout: float | None) -> None:
         target = build_target("locks", path, session_id=self.id, sequencer=sequencer)
         with self._lease.numbers.allocate_id() as request_id:
-            self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
+            await self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
 
 
 def _parse_sequencer(response: Response) -> int:
@@ -234,14 +232,14 @@ class Lock:
         """False after release() and unless the session is SAFE. It needs no response from the cell."""
         return self.valid_for > 0
 
-    def wait_until_valid(self, timeout: float | None = None) -> bool:
+    async def wait_until_valid(self, timeout: float | None = None) -> bool:
         """Wait for the end of jeopardy and return `is_valid`, or raise SessionExpiredError."""
         deadline = read_clock() + (float("inf") if timeout is None else timeout)
-        self._lease.wait_until(lambda: self._lease.get_state() is not SessionState.JEOPARDY, deadline)
+        await self._lease.wait_until(lambda: self._lease.get_state() is not SessionState.JEOPARDY, deadline)
         self._lease.check_not_ended()
         return self.is_valid
 
-    def release(self) -> None:
+    async def release(self) -> None:
         """Release the lock. A second call does nothing.
 
         SessionExpiredError says that the lock was lost earlier. After any other exception the release
@@ -253,27 +251,22 @@ class Lock:
                 and self._lease.get_state() is not SessionState.CLOSED
             ):
                 if send_release := self._claim.undo:
-                    send_release(None)
+                    await send_release(None)
                 self._claims.remove(self._claim)
         except BaseException:
             self._claim.is_abandoned = True
             self._claims.start_undo(self._claim)
             raise
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         try:
-            self.release()
+            await self.release()
         except LockcellError:
             if exception_type is None:
                 raise
-        except BaseException:
-            if not self._claim.is_abandoned:  # The interrupt preceded the body of release().
-                self._claim.is_abandoned = True
-                self._claims.start_undo(self._claim)
-            raise
 
     def __repr__(self) -> str:
         return f"Lock(path={self.path!r}, sequencer={self.sequencer})"

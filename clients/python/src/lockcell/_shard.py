@@ -1,14 +1,14 @@
-"""The thread that serves one shard, and the argument of its handler."""
+"""The task that serves one shard, and the argument of its handler."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
-from . import _waiting
 from ._clock import read_clock
 from ._lease import Lease, logger
 from ._preparation import PreparationTask, Preparer, describe_failure
+from ._runtime import Event
 
 # A worker that is still failing must repeat its report within a minute.
 _REPORT_INTERVAL_SECONDS = 30.0
@@ -32,7 +32,7 @@ class Shard:
         self.sequencer = sequencer
         self.prepared: Any = None
         self._lease = lease
-        self._stopped = _waiting.Event()
+        self._stopped = Event(lease.runtime)
         self._has_handler_returned = False
 
     @property
@@ -47,9 +47,9 @@ class Shard:
         """Seconds for which a running handler keeps the shard, even if all renewals fail. Afterwards 0."""
         return 0.0 if self._has_handler_returned else self._lease.get_remaining_seconds()
 
-    def wait_until_stopped(self, timeout: float | None = None) -> bool:
+    async def wait_until_stopped(self, timeout: float | None = None) -> bool:
         """Wait until the handler must return or `timeout` seconds have passed, and return `not is_active`."""
-        self._stopped.wait(timeout)
+        await self._stopped.wait(timeout)
         return not self.is_active
 
     def __repr__(self) -> str:
@@ -66,7 +66,7 @@ class ShardSteps:
     prepare: Preparer | None
     prepare_timeout: float
     handler: Handler
-    report_failure: Callable[["ShardTask", str], None]
+    report_failure: Callable[["ShardTask", str], Awaitable[None]]
 
 
 class ShardTask:
@@ -75,7 +75,7 @@ class ShardTask:
     def __init__(self, index: int, path: str, sequencer: int, lease: Lease) -> None:
         self.index, self.sequencer = index, sequencer
         self._path, self._lease = path, lease
-        self._changed = _waiting.Condition()
+        self._changed = lease.runtime.create_condition()
         self._is_revoked = False
         self._shard: Shard | None = None
         self._next_report_at = 0.0
@@ -93,61 +93,63 @@ class ShardTask:
         with self._changed:
             if self._shard and (self._is_revoked or not self._shard.is_active):
                 self._shard._stopped.set()
-            self._changed.notify()
+            self._changed.notify_all()
 
     def apply_preparation_result(self) -> None:
         with self._changed:
-            self._changed.notify()
+            self._changed.notify_all()
 
-    def run(self, steps: ShardSteps) -> None:
+    async def run(self, steps: ShardSteps) -> None:
         early_return_count = 0
-        while shard := self._wait_for_period():
-            preparation = self._wait_for_preparation(steps)
+        while shard := await self._wait_for_period():
+            preparation = await self._wait_for_preparation(steps)
             if not shard.is_active:
                 continue
             if preparation.failure:
                 self.preparation = None
-                self._maybe_report_failure(steps, preparation.failure)
-                self._wait_before_retry()
+                await self._maybe_report_failure(steps, preparation.failure)
+                await self._wait_before_retry()
                 continue
             shard.prepared = preparation.result
+            result = await self._lease.runtime.call_function(steps.handler, shard, shard._stopped)
+            has_returned_early = shard.is_active
+            # A thread or task that the handler started can still have `shard`, and no release waits for it.
+            shard._has_handler_returned = True
+            shard._stopped.set()
             failure = None
-            try:
-                steps.handler(shard)
-            except BaseException as error:
-                logger.exception("the handler of shard %r failed", self._path)
-                failure = describe_failure(error)
-            finally:
-                has_returned_early = shard.is_active
-                # A thread that the handler started can still have `shard`, and no release waits for it.
-                shard._has_handler_returned = True
-                shard._stopped.set()
+            if result.error:
+                logger.error("the handler of shard %r failed", self._path, exc_info=result.error)
+                failure = describe_failure(result.error)
             if not has_returned_early:
                 early_return_count = 0
                 continue
             early_return_count += 1
             if failure or early_return_count >= _EARLY_RETURNS_PER_REPORT:
-                self._maybe_report_failure(
+                await self._maybe_report_failure(
                     steps, failure or f"the handler returned early {early_return_count} times"
                 )
-            self._wait_before_retry()
+            await self._wait_before_retry()
 
-    def _wait_for_preparation(self, steps: ShardSteps) -> PreparationTask:
+    async def _wait_for_preparation(self, steps: ShardSteps) -> PreparationTask:
         """Return when the preparation is done or the grant is revoked.
 
         Meanwhile the cell considers the shard served, so the worker itself reports a timeout.
         """
         if self.preparation is None:
-            self.preparation = PreparationTask(self.index, 0, lambda _: self.apply_preparation_result())
+            self.preparation = PreparationTask(
+                self._lease.runtime, self.index, 0, lambda _: self.apply_preparation_result()
+            )
             self.preparation.start(steps.prepare)
         preparation = self.preparation
         timeout = max(0.0, preparation.started_at + steps.prepare_timeout - read_clock())
         while True:
             with self._changed:
-                if self._changed.wait_for(lambda: preparation.is_done or self._is_revoked, timeout):
+                if await self._changed.wait_for(lambda: preparation.is_done or self._is_revoked, timeout):
                     return preparation
             self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
-            steps.report_failure(self, f"not prepared within the prepare timeout of {steps.prepare_timeout}s")
+            await steps.report_failure(
+                self, f"not prepared within the prepare timeout of {steps.prepare_timeout}s"
+            )
             timeout = max(0.0, self._next_report_at - read_clock())
 
     def schedule_report(self) -> bool:
@@ -161,19 +163,21 @@ class ShardTask:
         """Follows a report that got no answer."""
         self._next_report_at = read_clock() + draw_retry_delay()
 
-    def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
+    async def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
         if self.schedule_report():
-            steps.report_failure(self, message)
+            await steps.report_failure(self, message)
 
-    def _wait_before_retry(self) -> None:
+    async def _wait_before_retry(self) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._is_revoked, draw_retry_delay())
+            await self._changed.wait_for(lambda: self._is_revoked, draw_retry_delay())
 
-    def _wait_for_period(self) -> Shard | None:
+    async def _wait_for_period(self) -> Shard | None:
         """Return None once the grant is revoked."""
         with self._changed:
             while not self._is_revoked and self._lease.get_remaining_seconds() == 0:
-                self._changed.wait(draw_retry_delay())  # The lease may not report a very short jeopardy.
+                await self._changed.wait(
+                    draw_retry_delay()
+                )  # The lease may not report a very short jeopardy.
             self._shard = (
                 None if self._is_revoked else Shard(self.index, self._path, self.sequencer, self._lease)
             )

@@ -1,12 +1,9 @@
 """A router's copy of the owners of a group's shards."""
 
-import itertools
 import math
-import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Self, TypeVar
 
-from . import _waiting
 from ._clock import read_clock
 from ._errors import (
     HistoryCompactedError,
@@ -19,7 +16,7 @@ from ._group_models import ShardOwner, parse_shard_owner
 from ._models import Event
 from ._shard import draw_retry_delay
 from ._transport import Transport
-from ._watch import Watch
+from ._watch import Watch, open_watch
 
 # The delay before route() sends a refused request to the same owner again doubles between these bounds.
 _MIN_RETRY_DELAY_SECONDS = 0.005
@@ -29,23 +26,26 @@ _Result = TypeVar("_Result")
 
 
 class ShardTable:
-    """The owner of each shard, from Client.open_shard_table(). Safe for concurrent use by threads.
+    """The owner of each shard, from Client.open_shard_table().
 
-    A background thread applies the events of one watch, so a move costs no read. An entry can be out of
+    It applies the events of one watch, so a move costs no read. An entry can be out of
     date: send its sequencer with each request, so that the worker can refuse one for another ownership.
     As a context manager it closes itself.
     """
 
     def __init__(self, transport: Transport, path: str) -> None:
         self._transport, self._path = transport, path
-        self._changed = _waiting.Condition()
+        self._changed = transport.runtime.create_condition()
         self._owners: dict[int, ShardOwner] = {}
         self._shard_count = self._revision = 0
         self._error: LockcellError | None = None
         self._is_closed = False
         self._watch: Watch | None = None
-        self._read_owners()
-        threading.Thread(target=self._run, name="lockcell-shard-table", daemon=True).start()
+
+    async def _open(self) -> Self:
+        await self._read_owners()
+        self._transport.runtime.spawn("lockcell-shard-table", self._run)
+        return self
 
     @property
     def shard_count(self) -> int:
@@ -68,8 +68,8 @@ class ShardTable:
         with self._changed:
             return self._owners.get(index) if index < self._shard_count else None
 
-    def route(
-        self, index: int, send: Callable[[ShardOwner], _Result], timeout: float | None = None
+    async def route(
+        self, index: int, send: Callable[[ShardOwner], Awaitable[_Result]], timeout: float | None = None
     ) -> _Result:
         """Call `send` with the owner of shard `index`, and return its result. Without an owner, wait for one.
 
@@ -85,73 +85,76 @@ class ShardTable:
             owner = self.get_owner(index)
             try:
                 if owner:
-                    return send(owner)
+                    return await send(owner)
             except ShardNotServedError as error:
                 refusal = error
-            self._wait_for_next_owner(index, owner, min(delay, deadline - read_clock()))
+            await self._wait_for_next_owner(index, owner, min(delay, deadline - read_clock()))
             if read_clock() >= deadline:
                 message = f"shard {index} of group {self._path!r} was not served within {timeout} seconds"
                 raise TimeoutError(message) from refusal
             delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
         raise UnavailableError("the shard table or the client is closed")
 
-    def wait_for_change(self, revision: int, timeout: float | None = None) -> int:
+    async def wait_for_change(self, revision: int, timeout: float | None = None) -> int:
         """Return the table's revision once it differs from `revision`, or raise TimeoutError."""
         self._transport.check_not_inherited()
         with self._changed:
-            if not self._changed.wait_for(lambda: self._has_ended() or self._revision != revision, timeout):
+            if not await self._changed.wait_for(
+                lambda: self._has_ended() or self._revision != revision, timeout
+            ):
                 raise TimeoutError(f"no shard of group {self._path!r} changed within {timeout} seconds")
             if self._has_ended():
                 raise UnavailableError("the shard table or the client is closed")
             return self._revision
 
-    def close(self) -> None:
-        """Stop following the cell. A signal handler may call this."""
+    async def close(self) -> None:
+        """Stop following the cell."""
+        self._stop()
+
+    def _stop(self) -> None:
         if self._transport.is_inherited:
             return
         with self._changed:
             self._is_closed = True
             self._changed.notify_all()
         if watch := self._watch:
-            watch.close()
+            watch._stop()
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     def _has_ended(self) -> bool:
         return self._is_closed or self._transport.is_closed
 
-    def _wait_for_next_owner(self, index: int, known: ShardOwner | None, timeout: float) -> None:
+    async def _wait_for_next_owner(self, index: int, known: ShardOwner | None, timeout: float) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._has_ended() or self.get_owner(index) != known, timeout)
+            await self._changed.wait_for(lambda: self._has_ended() or self.get_owner(index) != known, timeout)
 
     def _replace_owners(self, owners: dict[int, ShardOwner], shard_count: int, revision: int) -> None:
         with self._changed:
             self._owners, self._shard_count, self._revision = owners, shard_count, revision
             self._changed.notify_all()
 
-    def _read_owners(self) -> None:
+    async def _read_owners(self) -> None:
         pages = self._transport.read_pages("shards", self._path)
-        first_page = next(pages)
-        owners = {
-            body["index"]: parse_shard_owner(body)
-            for page in itertools.chain([first_page], pages)
-            for body in page["owners"]
-        }
+        first_page = await anext(pages)
+        owners = {body["index"]: parse_shard_owner(body) for body in first_page["owners"]}
+        async for page in pages:
+            owners.update((body["index"], parse_shard_owner(body)) for body in page["owners"])
         self._error = None
         self._replace_owners(owners, first_page["shard_count"], int(first_page["revision"]))
 
-    def _run(self) -> None:
+    async def _run(self) -> None:
         needs_read = False
         while not self._has_ended():
             try:
                 if needs_read:
-                    self._read_owners()
+                    await self._read_owners()
                 needs_read = True
-                self._apply_events()
+                await self._apply_events()
             except HistoryCompactedError:
                 continue
             except LockcellError as error:
@@ -159,18 +162,19 @@ class ShardTable:
                 if isinstance(error, NotFoundError):
                     self._replace_owners({}, 0, self._revision)
                 with self._changed:
-                    self._changed.wait_for(self._has_ended, draw_retry_delay())
-        self.close()
+                    await self._changed.wait_for(self._has_ended, draw_retry_delay())
+        self._stop()
 
-    def _apply_events(self) -> None:
+    async def _apply_events(self) -> None:
         """Return when the shard count changes, which can turn locks that are held already into shards."""
         path, shard_count = f"{self._path}/shards", self._shard_count
-        with Watch(self._transport, path, self._revision, recursive=True, locks=True) as self._watch:
+        self._watch = await open_watch(self._transport, path, self._revision, recursive=True, locks=True)
+        async with self._watch:
             # A move releases and grants a shard at one revision, so readers never see it unowned.
             while (
                 not self._has_ended()
                 and shard_count == self._shard_count
-                and (events := self._watch._take_revision())
+                and (events := await self._watch._take_revision())
             ):
                 with self._changed:
                     if sum(map(self._apply_event, events)):

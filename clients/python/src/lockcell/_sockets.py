@@ -1,6 +1,7 @@
 """Opens TCP connections. Only the first connection to a host name needs the resolver."""
 
 import contextlib
+import os
 import socket
 import struct
 import sys
@@ -8,10 +9,9 @@ import threading
 import time
 from collections import deque
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPSConnection
 from ipaddress import ip_address
 
-from ._waiting import Event, SlicedResponse
+from ._runtime import Event, Runtime
 
 # How long after the start of a lookup a connection waits for it, although there is an earlier answer.
 # With a healthy resolver, a name that has moved is thus followed at once.
@@ -54,9 +54,9 @@ def set_keepalive(connected: socket.socket, is_enabled: bool) -> None:
 
 
 class _Lookup:
-    def __init__(self) -> None:
+    def __init__(self, runtime: Runtime) -> None:
         self.started_at = time.monotonic()
-        self.ended = Event()
+        self.ended = Event(runtime)
         self.error: Exception | None = None
 
 
@@ -67,8 +67,8 @@ class Dialer:
     resolver fails or is slow, a connection uses the last answer.
     """
 
-    def __init__(self, host: str, port: int) -> None:
-        self._host, self._port = host, port
+    def __init__(self, runtime: Runtime, host: str, port: int) -> None:
+        self._runtime, self._host, self._port = runtime, host, port
         is_name = _is_host_name(host)
         self._addresses = [] if is_name else [host]
         self._connected_address: str | None = None
@@ -78,7 +78,7 @@ class Dialer:
         self._lookup = self._start_lookup() if is_name else None
 
     def _start_lookup(self) -> _Lookup:
-        lookup = _Lookup()
+        lookup = _Lookup(self._runtime)
         thread = threading.Thread(
             target=self._run_lookup, args=(lookup,), name="lockcell-lookup", daemon=True
         )
@@ -97,7 +97,7 @@ class Dialer:
         finally:
             lookup.ended.set()
 
-    def _resolve_host(self, timeout: float) -> list[str]:
+    async def _resolve_host(self, timeout: float) -> list[str]:
         """Return at least one address, in the order in which to try them."""
         lookup = self._lookup
         if lookup is None:
@@ -106,22 +106,30 @@ class Dialer:
             lookup = self._lookup = self._start_lookup()
         if self._addresses:
             timeout = lookup.started_at + _PROMPT_LOOKUP_SECONDS - time.monotonic()
-        if lookup.ended.wait(timeout) and lookup.error is None:
+        if await lookup.ended.wait(timeout) and lookup.error is None:
             return self._addresses  # A name server can balance load by their order.
         if not self._addresses:
             raise lookup.error or TimeoutError(f"the lookup of {self._host} has timed out")
         return sorted(self._addresses, key=lambda address: address != self._connected_address)
 
-    def connect(self, timeout: float) -> socket.socket:
-        """Return a connected socket. The lookup and each address have `timeout` seconds."""
-        *first_addresses, last_address = self._resolve_host(timeout)
+    async def connect(self, timeout: float) -> socket.socket:
+        """Return a non-blocking socket. The lookup and each address have `timeout` seconds."""
+        *first_addresses, last_address = await self._resolve_host(timeout)
         for address in first_addresses:
             with contextlib.suppress(OSError):
-                return self._connect_to(address, timeout)
-        return self._connect_to(last_address, timeout)
+                return await self._connect_to(address, timeout)
+        return await self._connect_to(last_address, timeout)
 
-    def _connect_to(self, address: str, timeout: float) -> socket.socket:
-        connected = socket.create_connection((address, self._port), timeout)
+    async def _connect_to(self, address: str, timeout: float) -> socket.socket:
+        family, kind, protocol, _, socket_address = socket.getaddrinfo(
+            address, self._port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
+        )[0]
+        connected = socket.socket(family, kind, protocol)
+        try:
+            await self._complete_dial(connected, socket_address, timeout)
+        except BaseException:
+            connected.close()
+            raise
         self._connected_address = address
         self._round_trips.append(read_tcp_state(connected).round_trip_seconds)
         self.round_trip_seconds = min(self._round_trips.copy())
@@ -130,6 +138,17 @@ class Dialer:
             if hasattr(socket, "TCP_USER_TIMEOUT"):
                 connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_MS)
         return connected
+
+    async def _complete_dial(
+        self, dialing: socket.socket, address: tuple[object, ...], timeout: float
+    ) -> None:
+        dialing.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            dialing.connect(address)
+        if not await self._runtime.create_poller(dialing.fileno()).wait_writable(timeout):
+            raise TimeoutError("timed out")
+        if error_number := dialing.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
 
 
 def _format_address(socket_address: tuple[object, ...]) -> str:
@@ -144,18 +163,3 @@ def _is_host_name(host: str) -> bool:
     except ValueError:
         return True
     return False
-
-
-class PlainConnection(HTTPConnection):
-    """A connection whose socket comes from `dialer`, which the creator sets."""
-
-    dialer: Dialer
-    timeout: float
-    response_class = SlicedResponse
-
-    def connect(self) -> None:
-        self.sock = self.dialer.connect(self.timeout)
-
-
-class TlsConnection(HTTPSConnection, PlainConnection):
-    """HTTPSConnection.connect wraps the socket of PlainConnection.connect, and verifies the host name."""

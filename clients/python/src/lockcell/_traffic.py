@@ -41,13 +41,13 @@ class TrafficMethods:
 
     _transport: Transport
 
-    def get_traffic(
+    async def get_traffic(
         self, duration: float = 3.0, *, limit: int = 10, sort: Literal["requests", "bytes"] = "requests"
     ) -> Traffic:
         """Count the requests to all members for `duration` seconds. It needs the admin permission on /."""
         query = urlencode({"duration_ms": round(duration * 1000), "limit": limit, "sort": sort})
         request = Request("GET", f"/v1/traffic?{query}", response_delay=duration + _MEMBER_TIMEOUT)
-        body = self._transport.send(request).parse_json()
+        body = (await self._transport.send(request)).parse_json()
         lists = {
             name: [_parse_row(row) for row in body[name]]
             for name in ("clients", "principals", "hosts", "paths", "locks")

@@ -4,8 +4,7 @@ import base64
 from typing import Self
 
 from ._errors import TooLargeError
-from ._models import Fence, Json
-from ._session import Session
+from ._models import EphemeralOwner, Fence, Json
 
 # A replica refuses a larger body without reading it, which a sender sees only as a connection reset.
 MAX_FILE_SIZE_BYTES = 256 << 10
@@ -44,7 +43,7 @@ class Transaction:
         self._conditions.append({"type": "sequencer", "path": fence.path, "sequencer": str(fence.sequencer)})
         return self
 
-    def put(self, path: str, content: bytes | str, *, ephemeral: Session | None = None) -> Self:
+    def put(self, path: str, content: bytes | str, *, ephemeral: EphemeralOwner | None = None) -> Self:
         encoded = encode_content(path, content)
         if self._content_bytes + len(encoded) > _MAX_TRANSACTION_BYTES:
             raise TooLargeError(f"file {path!r} makes the transaction exceed {_MAX_TRANSACTION_BYTES} bytes")

@@ -5,17 +5,13 @@ is therefore from create_mutex() or acquired without blocking, and close() relea
 code while it waits for workers.
 """
 
-import contextlib
 import json
 import os
 import random
 import ssl
-import threading
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from http.client import HTTPException, HTTPMessage
 from typing import TypeVar
 from urllib.parse import quote, urlencode
 
@@ -37,11 +33,12 @@ from ._errors import (
     UnavailableError,
     parse_error,
 )
+from ._http import ProtocolError
 from ._local_user import OtherUserError
 from ._models import Json
 from ._mutexes import create_mutex
 from ._request_ids import KeyedId, NumberedId
-from ._waiting import Event, wait_in_slices
+from ._runtime import Event
 
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.05
 # A client returns to a stopped replica, or each restart would leave the fleet on fewer replicas.
@@ -51,9 +48,9 @@ _FIRST_DISCOVERY_DELAY_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 20.0
 
 # A replica of another cell executes no request with this header, and answers with its own ID in it.
-_CELL_ID_HEADER = "Lockcell-Cell-Id"
+_CELL_ID_HEADER = "lockcell-cell-id"
 
-RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
+RETRYABLE_ERRORS = (OSError, ProtocolError, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
 SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
 
@@ -76,11 +73,14 @@ class Request:
     # first copy, and any other follows the client to a restored cell.
     cell_id: str | None = None
     is_renewal: bool = False
+    # It concerns a lock or a shard, and waits behind no request for a file.
+    is_session_request: bool = False
 
 
 @dataclass(frozen=True)
 class Response:
-    headers: HTTPMessage
+    # The names are in lower case.
+    headers: Mapping[str, str]
     body: bytes
     # The time before the copy that was answered was sent.
     sent_at: float
@@ -125,7 +125,7 @@ def check_status(status: int, body: bytes) -> None:
         if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
             raise TooLargeError("a proxy refused the request body with HTTP status 413") from None
         # A proxy's error page does not say whether the replica executed the request.
-        raise HTTPException(f"HTTP status {status}: {body[:200]!r}") from None
+        raise ProtocolError(f"HTTP status {status}: {body[:200]!r}") from None
     raise error
 
 
@@ -147,21 +147,24 @@ class Transport:
             raise ValueError(f"timeout ({timeout}) and attempt_timeout ({attempt_timeout}) must be positive")
         if not zone.isprintable():
             raise ValueError(f"zone {zone!r} contains a character that is not printable")
+        self.runtime = runtime = options.runtime
         self.timeout = timeout
         self.attempt_timeout = attempt_timeout
         self._discovery = Discovery(addresses, options, zone)
         self.uses_tls = options.get_ssl_context is not None
         self._get_last_reload_error = options.get_last_reload_error
         self._uses_discovery = uses_discovery
-        self._discovery_thread: threading.Thread | None = None
+        self._discovery_run: object | None = None
         self._schedule_discovery(_FIRST_DISCOVERY_DELAY_SECONDS)
         self._endpoints = list(self._discovery.configured)
         random.shuffle(self._endpoints)
         # A replica that closed or refused a connection, and the time from which it is used again.
         self._pending_return: tuple[Endpoint, float] | None = None
         self._mutex = create_mutex()
-        self._shared_backoff = SharedBackoff()
-        self._closed = Event()
+        self._shared_backoff = SharedBackoff(runtime)
+        self._request_limiter = runtime.create_request_limiter()
+        self._session_request_limiter = runtime.create_request_limiter()
+        self._closed = Event(runtime)
         self._process_id = os.getpid()
 
     @property
@@ -188,40 +191,51 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
+    async def send(
+        self, request: Request, timeout: float | None = None, copies: Copies | None = None
+    ) -> Response:
         """Send copies of `request` until one is answered or `timeout` has passed."""
         copies = copies or Copies()
         deadline = max(read_clock(), request.wait_deadline or 0) + (
             self.timeout if timeout is None else timeout
         )
 
-        def send_copy(endpoint: Endpoint, attempt_timeout: float) -> Response:
+        async def send_copy(endpoint: Endpoint, attempt_timeout: float) -> Response:
             if request.is_renewal and endpoint.holds_renewal():
                 raise UnavailableError("the replica has not answered an earlier renewal")
-            return _send_copy(self._discovery, request, copies, endpoint, attempt_timeout)
+            return await _send_copy(self._discovery, request, copies, endpoint, attempt_timeout)
 
         try:
-            return self.retry(send_copy, deadline)
+            if request.is_renewal or request.wait_deadline or request.response_delay:
+                return await self.retry(send_copy, deadline)
+            limiter = self._session_request_limiter if request.is_session_request else self._request_limiter
+            return await limiter.run(lambda: self.retry(send_copy, deadline), deadline - read_clock())
         except SINGLE_COPY_ERRORS as error:
             if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
             raise OutcomeUnknownError(f"the request may have taken effect: {error}") from error
 
-    def read_pages(self, route: str, path: str, **parameters: str | int | None) -> Iterator[Json]:
+    async def read_json(self, target: str) -> Json:
+        return (await self.send(Request("GET", target))).parse_json()
+
+    async def read_pages(self, route: str, path: str, **parameters: str | int | None) -> AsyncIterator[Json]:
         """Yield each page of a listing. There is at least one."""
         page_token = None
         while page_token != "":
             target = build_target(route, path, **parameters, page_token=page_token)
-            page = self.send(Request("GET", target)).parse_json()
+            page = await self.read_json(target)
             yield page
             page_token = page["next_page_token"]
 
-    def retry(self, attempt: Callable[[Endpoint, float], _Result], deadline: float) -> _Result:
+    async def retry(
+        self, attempt: Callable[[Endpoint, float], Awaitable[_Result]], deadline: float
+    ) -> _Result:
         """Call `attempt` with one endpoint after another, with a backoff after each full round.
 
         Each retry also waits for the shared backoff, unless the connection was refused.
         """
         self.check_not_inherited()
+        self.runtime.check_caller()
         backoff = MIN_BACKOFF_SECONDS
         description = "no attempt was made"
         while True:
@@ -236,7 +250,7 @@ class Transport:
                 endpoint = self.get_current_endpoint()
                 timeout = min(self.attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT_SECONDS))
                 try:
-                    result = attempt(endpoint, timeout)
+                    result = await attempt(endpoint, timeout)
                 except CellReplacedError:
                     raise
                 except RETRYABLE_ERRORS as error:
@@ -245,7 +259,7 @@ class Transport:
                     errors.append(error)
                     self.report_failure(endpoint, error)
                     if not (self.is_closed or _is_connection_refused(error)):
-                        self._shared_backoff.wait_for_retry(deadline)
+                        await self._shared_backoff.wait_for_retry(deadline)
                 except LockcellError:
                     self._shared_backoff.reset()
                     raise
@@ -256,7 +270,7 @@ class Transport:
                     return result
             _check_for_rejection(errors, description, reload_problem)
             self._maybe_start_discovery()  # Voters without room still list the gateway-only members.
-            wait_in_slices(time.sleep, min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
+            await self._closed.wait(min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
 
     def _describe_reload_problem(self, earlier_error: OSError | None) -> str:
@@ -268,25 +282,33 @@ class Transport:
         self._next_discovery_at = read_clock() + mean_delay * random.uniform(0.5, 1.5)
 
     def _maybe_start_discovery(self) -> None:
-        """Use a thread, so that no call waits for a member that this client cannot reach."""
-        if self._uses_discovery and not (self._discovery_thread and self._discovery_thread.is_alive()):
-            thread = threading.Thread(target=self._run_discovery, name="lockcell-discovery", daemon=True)
-            self._discovery_thread = thread
-            with contextlib.suppress(RuntimeError):  # The process is at its thread limit, or is exiting.
-                thread.start()
+        """It runs in the background, so that no call waits for a member that this client cannot reach."""
+        if self._uses_discovery and self._discovery_run is None:
+            run = object()
+            try:
+                self._discovery_run = run
+                self.runtime.spawn("lockcell-discovery", lambda: self._run_discovery(run))
+            except BaseException as error:
+                self._discovery_run = None
+                if not isinstance(error, RuntimeError):  # The process is at its thread limit, or is exiting.
+                    raise
 
-    def _run_discovery(self) -> None:
+    async def _run_discovery(self, run: object) -> None:
         """Update the endpoints when that is due, and repeat it while a watch or a lock wait is open."""
-        while not self._closed.wait(self._next_discovery_at - read_clock()):
-            if self._discovery_thread is not threading.current_thread():
-                return  # Two calls have each started a thread.
-            self._schedule_discovery(_DISCOVERY_INTERVAL_SECONDS)
-            self._update_endpoints()
-            if not any(endpoint.has_waits() for endpoint in self._endpoints):
-                return
+        try:
+            while not await self._closed.wait(self._next_discovery_at - read_clock()):
+                if self._discovery_run is not run:
+                    return  # Two calls have each started a run.
+                self._schedule_discovery(_DISCOVERY_INTERVAL_SECONDS)
+                await self._update_endpoints()
+                if not any(endpoint.has_waits() for endpoint in self._endpoints):
+                    return
+        finally:
+            if self._discovery_run is run:
+                self._discovery_run = None
 
-    def _update_endpoints(self) -> None:
-        preferred, others = self._discovery.select_members(self._endpoints, self.attempt_timeout)
+    async def _update_endpoints(self) -> None:
+        preferred, others = await self._discovery.select_members(self._endpoints, self.attempt_timeout)
         with self._mutex:
             previous = self._endpoints
             self._endpoints = preferred + [
@@ -322,6 +344,8 @@ class Transport:
             recovered = next((other for other in self._endpoints if other.recover_connections()), None)
             with self._mutex:
                 self._endpoints = sorted(self._endpoints, key=lambda other: other is not recovered)
+        if self._pending_return is None:
+            return self._endpoints[0]
         with self._mutex:
             if pending_return := self._pending_return:
                 endpoint, return_at = pending_return
@@ -341,13 +365,13 @@ class Transport:
             if is_stopped and endpoint is self._endpoints[0] and not self._pending_return:
                 self._pending_return = (endpoint, read_clock() + random.uniform(*_RETURN_DELAY_RANGE_SECONDS))
             self.demote_endpoint(endpoint)
-        if isinstance(error, OSError | HTTPException):
+        if isinstance(error, OSError | ProtocolError):
             endpoint.close_idle_connections()
         if isinstance(error, TimeoutError):
             endpoint.interrupt_waits()
 
 
-def _send_copy(
+async def _send_copy(
     discovery: Discovery, request: Request, copies: Copies, endpoint: Endpoint, timeout: float
 ) -> Response:
     was_in_doubt, sent_at = copies.is_in_doubt, read_clock()
@@ -358,25 +382,25 @@ def _send_copy(
     headers, body = _encode_request(request)
     try:
         wait = wait_ms / 1000 + request.response_delay
-        with endpoint.borrow_connection(timeout, wait, request.is_renewal) as connection:
+        with await endpoint.borrow_connection(timeout, wait, request.is_renewal) as connection:
             cell_id = _bind_to_cell(request, copies, discovery.cell_id)
             copies.is_in_doubt = True
-            connection.request(request.method, target, body, {**headers, **encode_cell_id(cell_id)})
-            with connection.getresponse() as response:
-                endpoint.record_response(response)
-                result = Response(response.headers, response.read(), sent_at, cell_id)
+            await connection.send_request(request.method, target, headers | encode_cell_id(cell_id), body)
+            response = await connection.read_response()
+            endpoint.record_response(connection, response)
+            result = Response(response.headers, response.body, sent_at, cell_id)
             if result.headers.get(_CELL_ID_HEADER, cell_id) != cell_id:
                 connection.close()  # It leads to a proxy. The next connection checks the replica's cell.
     except ssl.SSLError as error:
         if _is_certificate_failure(error):
             copies.is_in_doubt = was_in_doubt
         raise
-    copies.is_deduplicated = "Lockcell-Deduplicated" in result.headers
+    copies.is_deduplicated = "lockcell-deduplicated" in result.headers
     try:
         check_status(response.status, result.body)
     except (UnavailableError, SessionExpiredError):
         # Only a proxy adds these headers, and it may have sent this copy to another replica first.
-        copies.is_in_doubt = was_in_doubt or "Server" in result.headers or "Via" in result.headers
+        copies.is_in_doubt = was_in_doubt or "server" in result.headers or "via" in result.headers
         raise
     except RejectedError:
         copies.is_in_doubt = was_in_doubt
@@ -394,7 +418,7 @@ def _bind_to_cell(request: Request, copies: Copies, cell_id: str | None) -> str 
     return cell_id
 
 
-def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
+def _encode_request(request: Request) -> tuple[dict[str, str], bytes | None]:
     """Return the headers and body of the next copy."""
     headers, body = dict(request.headers), request.body
     if request.request_id:
@@ -402,7 +426,7 @@ def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
     if isinstance(body, dict):
         headers["Content-Type"] = "application/json"
         body = json.dumps(body, ensure_ascii=False).encode()
-    return {name: value.encode() for name, value in headers.items()}, body
+    return headers, body
 
 
 def _check_for_rejection(errors: list[Exception], description: str, reload_problem: str) -> None:

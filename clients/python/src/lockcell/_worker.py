@@ -1,9 +1,7 @@
 """A worker of a shard group."""
 
-import threading
 from typing import Self
 
-from . import _waiting
 from ._errors import LockcellError
 from ._lease import logger
 from ._membership import Membership, WorkerConfig
@@ -19,17 +17,21 @@ class Worker:
 
     def __init__(self, transport: Transport, config: WorkerConfig, running_workers: set["Worker"]) -> None:
         self._transport, self._config, self._running_workers = transport, config, running_workers
-        self._changed = _waiting.Condition()
+        self._changed = transport.runtime.create_condition()
         self._is_draining = self._has_stopped = False
         self._error: Exception | None = None
         self._membership = Membership(transport, config)
-        running_workers.add(self)
+
+    async def _open(self) -> Self:
+        await self._membership.join()
+        self._running_workers.add(self)
         try:
-            threading.Thread(target=self._run, name="lockcell-worker", daemon=True).start()
+            self._transport.runtime.spawn("lockcell-worker", self._run, on_exit=self._record_stop)
         except RuntimeError:  # The process is at its thread limit.
-            running_workers.discard(self)
-            self._membership.cancel_join()
+            self._running_workers.discard(self)
+            await self._membership.cancel_join()
             raise
+        return self
 
     def start_drain(self) -> None:
         """Start to leave the group. Each shard is handed over when its handler has returned.
@@ -43,51 +45,52 @@ class Worker:
             self._changed.notify_all()
         self._membership.leave()
 
-    def wait(self, timeout: float | None = None) -> None:
+    async def wait(self, timeout: float | None = None) -> None:
         """Wait until the worker has left the group and every handler has returned, or raise TimeoutError.
 
         If the worker stopped by itself, as when it may no longer join, raise that error.
         """
         self._transport.check_not_inherited()
-        if not self._wait_until_stopped(timeout):
+        if not await self._wait_until_stopped(timeout):
             raise TimeoutError(f"worker {self._config.name!r} is still running after {timeout} seconds")
         if self._error:
             raise self._error
 
-    def drain(self, timeout: float | None = None) -> None:
+    async def drain(self, timeout: float | None = None) -> None:
         """Call start_drain() and wait(). After TimeoutError the drain continues in the background."""
         self.start_drain()
-        self.wait(timeout)
+        await self.wait(timeout)
 
-    def __enter__(self) -> Self:
+    async def __aenter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    async def __aexit__(self, *_: object) -> None:
         if not self._transport.is_inherited:
-            self.drain()
+            await self.drain()
 
-    def _wait_until_stopped(self, timeout: float | None) -> bool:
+    async def _wait_until_stopped(self, timeout: float | None) -> bool:
         with self._changed:
-            return self._changed.wait_for(lambda: self._has_stopped, timeout)
+            return await self._changed.wait_for(lambda: self._has_stopped, timeout)
 
     def _is_ending(self) -> bool:
         return self._is_draining or self._transport.is_closed
 
-    def _run(self) -> None:
+    async def _run(self) -> None:
         try:
-            self._membership.serve()
-            while self._join_again():
-                self._membership.serve()
+            await self._membership.serve()
+            while await self._join_again():
+                await self._membership.serve()
         except Exception as error:
             logger.exception("worker %r of group %r has stopped", self._config.name, self._config.path)
             self._error = error
-        finally:
-            self._running_workers.discard(self)
-            with self._changed:
-                self._has_stopped = True
-                self._changed.notify_all()
 
-    def _join_again(self) -> bool:
+    def _record_stop(self) -> None:
+        self._running_workers.discard(self)
+        with self._changed:
+            self._has_stopped = True
+            self._changed.notify_all()
+
+    async def _join_again(self) -> bool:
         """Return False if the worker was drained first.
 
         A refused join is repeated too. The cell has accepted it before, but after a restore it can lack the
@@ -97,14 +100,16 @@ class Worker:
         while not self._is_ending():
             logger.warning("worker %r joins group %r again: %s", self._config.name, self._config.path, cause)
             with self._changed:
-                if self._changed.wait_for(self._is_ending, draw_retry_delay()):
+                if await self._changed.wait_for(self._is_ending, draw_retry_delay()):
                     break
             try:
-                self._membership = Membership(self._transport, self._config)
+                membership = Membership(self._transport, self._config)
+                await membership.join()
             except (LockcellError, RuntimeError) as error:  # The latter is raised at the thread limit.
                 cause = str(error)
             else:
-                previous.repeat_close()
+                self._membership = membership
+                await previous.repeat_close()
                 if self._is_draining:
                     self._membership.leave()
                 return True

@@ -1,9 +1,12 @@
 """File mutations, and the internal sessions that number them."""
 
+import asyncio
 import dataclasses
 import re
 import uuid
+from collections import deque
 
+from ._cancellation import attach_write_error
 from ._clock import read_clock
 from ._errors import (
     OutcomeUnknownError,
@@ -14,19 +17,21 @@ from ._errors import (
     UnavailableError,
 )
 from ._lease import Lease, SessionState
-from ._mutexes import create_mutex
 from ._request_ids import KeyedId, NumberedId, RequestNumbers
 from ._transport import Copies, Request, Response, Transport
-from ._waiting import wait_in_slices
 
 # An internal session holds no lock, so it has the longest lease: its results outlast a partition.
 _LEASE_SECONDS = 60.0
 # An internal session is renewed for this long after its last use.
 _IDLE_TIMEOUT_SECONDS = 600.0
+# The result of a cancelled write is kept while this many further writes start, unless the caller asks for its
+# request ID. Most callers do not, and keeping every result would cost a new session for each cancellation.
+_CANCELLED_RESULT_WRITE_COUNT = 1024
 
 # OutcomeUnknownError.request_id of a numbered request: the session ID, the number and the secret.
 _NUMBERED_ID_FORMAT = "lockcell-session:{}:{}:{}"
 _NUMBERED_ID_PATTERN = re.compile(_NUMBERED_ID_FORMAT.format(r"(\d+)", r"(\d+)", r"(\w+)"))
+_CANCELLED_MESSAGE = "the write was cancelled, and may have taken effect or may still"
 
 
 class Writer:
@@ -38,102 +43,137 @@ class Writer:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._creation_mutex = create_mutex()
+        self._creation_lock = transport.runtime.create_lock()
+        self._write_count = 0
+        # The IDs of cancelled writes, each with the _write_count at which its result is dropped.
+        self._cancelled_ids: deque[tuple[int, NumberedId]] = deque()
         self._lease: Lease | None = None
 
-    def send(self, request: Request, request_id: str | None) -> Response:
-        request = dataclasses.replace(request, cell_id=self._transport.cell_id)
-        if request_id is None:
-            return self._send_new(request)
+    async def send(self, request: Request, request_id: str | None) -> Response:
         try:
-            return self._send_with_id(request, request_id)
+            if request_id is None:
+                return await self._send_new(request)
+            return await self._send_repeatable(request, request_id)
+        except asyncio.CancelledError as cancellation:
+            # This applies unless an inner handler has found that a copy may have been executed.
+            attach_write_error(
+                cancellation, lambda: UnavailableError("the write was cancelled and had no effect")
+            )
+            raise
+
+    async def _send_repeatable(self, request: Request, request_id: str) -> Response:
+        try:
+            request = dataclasses.replace(request, cell_id=self._transport.cell_id)
+            return await self._send_with_id(request, request_id)
         except (UnavailableError, UnauthenticatedError) as error:
             if isinstance(error, UnauthenticatedError) and not self._transport.uses_tls:
                 raise  # A cell with TLS has executed no request of a client without a certificate.
             # Unlike a rejection by the cell, these errors precede the lookup of the stored result.
-            unknown = OutcomeUnknownError(
-                f"an earlier call with this request_id may have taken effect: {error}"
-            )
-            unknown.request_id = request_id
-            raise unknown from error
+            message = f"an earlier call with this request_id may have taken effect: {error}"
+            raise _create_unknown_outcome(message, request_id) from error
 
-    def _send_with_id(self, request: Request, request_id: str) -> Response:
+    async def _send_with_id(self, request: Request, request_id: str) -> Response:
         try:
             if match := _NUMBERED_ID_PATTERN.fullmatch(request_id):
                 numbers = RequestNumbers(int(match[1]), match[3])
-                return self._repeat_numbered(request, NumberedId(numbers, int(match[2])))
-            return self._transport.send(dataclasses.replace(request, request_id=KeyedId(request_id)))
+                return await self._repeat_numbered(request, NumberedId(numbers, int(match[2])))
+            return await self._transport.send(dataclasses.replace(request, request_id=KeyedId(request_id)))
         except OutcomeUnknownError as error:
             error.request_id = request_id
             raise
+        except asyncio.CancelledError as cancellation:
+            attach_write_error(cancellation, lambda: _create_unknown_outcome(_CANCELLED_MESSAGE, request_id))
+            raise
 
-    def close(self) -> None:
+    async def close(self) -> None:
         if lease := self._lease:
-            lease.close(self._transport.attempt_timeout)
+            await lease.close(self._transport.attempt_timeout)
 
     def stop_renewals(self) -> None:
         """Let the session expire. This takes no lock, so the garbage collector may call it."""
         if lease := self._lease:
             lease.renew_until = 0
 
-    def _send_new(self, request: Request) -> Response:
+    async def _send_new(self, request: Request) -> Response:
         self._transport.check_not_inherited()
-        deadline = read_clock() + self._transport.timeout
+        deadline, cell_id = read_clock() + self._transport.timeout, self._transport.cell_id
+        self._write_count += 1
+        while self._cancelled_ids and self._cancelled_ids[0][0] < self._write_count:
+            _, cancelled_id = self._cancelled_ids.popleft()
+            cancelled_id.numbers.acknowledge(cancelled_id)
         while True:
             try:
-                lease = self._get_lease(deadline)
+                lease = await self._get_lease(deadline)
             except (QuotaExceededError, PermissionDeniedError, RuntimeError):
                 # Deletes must work in a cell that refuses new sessions, and writes in an atexit
                 # function, which cannot start the renewal thread.
-                return self._send_with_id(request, uuid.uuid4().hex)
-            request = dataclasses.replace(request, cell_id=request.cell_id or lease.cell_id)
-            if response := self._send_in_session(request, lease, deadline):
+                return await self._send_with_id(
+                    dataclasses.replace(request, cell_id=cell_id), uuid.uuid4().hex
+                )
+            cell_id = cell_id or lease.cell_id
+            if response := await self._send_in_session(request, lease, Copies(cell_id=cell_id), deadline):
                 return response
             lease.end(SessionState.EXPIRED)
 
-    def _get_lease(self, deadline: float) -> Lease:
+    async def _get_lease(self, deadline: float) -> Lease:
         """Return a SAFE lease. In jeopardy, the session's expiry could make the outcome unknown."""
-        try:
-            if not wait_in_slices(
-                lambda seconds: self._creation_mutex.acquire(timeout=seconds), deadline - read_clock()
-            ):
-                raise UnavailableError("no replica created a session for request IDs before the timeout")
-            lease = self._lease
-            if lease is None or lease.get_state() is not SessionState.SAFE:
-                lease = self._lease = Lease(self._transport, "", _LEASE_SECONDS, deadline - read_clock())
-            lease.renew_until = deadline + _IDLE_TIMEOUT_SECONDS
-            return lease
-        finally:
-            try:  # noqa: SIM105 - A KeyboardInterrupt in contextlib.suppress would skip the release.
-                self._creation_mutex.release()
-            except RuntimeError:
-                pass  # The wait has timed out or was interrupted.
 
-    def _send_in_session(self, request: Request, lease: Lease, deadline: float) -> Response | None:
-        numbers = lease.numbers
-        request_id, is_unknown = numbers.allocate_id(), False
+        async def create_lease() -> Lease:
+            lease = self._get_safe_lease()
+            if lease is None:
+                lease = await Lease.create(self._transport, "", _LEASE_SECONDS, deadline - read_clock())
+                self._lease = lease
+            return lease
+
+        lease = self._get_safe_lease()
+        if lease is None:
+            lease = await self._creation_lock.run(create_lease, deadline - read_clock())
+        lease.renew_until = deadline + _IDLE_TIMEOUT_SECONDS
+        return lease
+
+    def _get_safe_lease(self) -> Lease | None:
+        lease = self._lease
+        return lease if lease and lease.get_state() is SessionState.SAFE else None
+
+    async def _send_in_session(
+        self, request: Request, lease: Lease, copies: Copies, deadline: float
+    ) -> Response | None:
+        request_id, is_unknown = lease.numbers.allocate_id(), False
         try:
-            return self._send_numbered(request, request_id, Copies(), deadline)
+            return await self._send_numbered(request, request_id, copies, deadline)
         except OutcomeUnknownError as error:
             is_unknown = True
-            numbers.retain_result(request_id)
-            if self._lease is lease:
-                self._lease = None
-            error.request_id = _NUMBERED_ID_FORMAT.format(
-                numbers.session_id, request_id.number, numbers.secret
-            )
+            error.request_id = self._retain_result(lease, request_id)
+            raise
+        except asyncio.CancelledError as cancellation:
+            is_unknown = copies.is_in_doubt
+            if is_unknown:
+                self._cancelled_ids.append((self._write_count + _CANCELLED_RESULT_WRITE_COUNT, request_id))
+                attach_write_error(
+                    cancellation,
+                    lambda: _create_unknown_outcome(
+                        _CANCELLED_MESSAGE, self._retain_result(lease, request_id)
+                    ),
+                )
             raise
         finally:
             if not is_unknown:
-                numbers.acknowledge(request_id)
+                lease.numbers.acknowledge(request_id)
 
-    def _repeat_numbered(self, request: Request, request_id: NumberedId) -> Response:
+    def _retain_result(self, lease: Lease, request_id: NumberedId) -> str:
+        """Return the request ID with which the caller can repeat the request."""
+        lease.numbers.retain_result(request_id)
+        if self._lease is lease:
+            self._lease = None
+        return _NUMBERED_ID_FORMAT.format(lease.session_id, request_id.number, lease.numbers.secret)
+
+    async def _repeat_numbered(self, request: Request, request_id: NumberedId) -> Response:
         deadline = read_clock() + self._transport.timeout
-        response = self._send_numbered(request, request_id, Copies(is_in_doubt=True), deadline)
+        response = await self._send_numbered(request, request_id, Copies(is_in_doubt=True), deadline)
         assert response, "a request in doubt has a response or an unknown outcome"
         return response
 
-    def _send_numbered(
+    async def _send_numbered(
         self, request: Request, request_id: NumberedId, copies: Copies, deadline: float
     ) -> Response | None:
         """Return None if the session of `request_id` has ended and no copy was executed."""
@@ -142,7 +182,7 @@ class Writer:
         # request, so the second send is deduplicated.
         for _ in range(2):
             try:
-                return self._transport.send(request, deadline - read_clock(), copies)
+                return await self._transport.send(request, deadline - read_clock(), copies)
             except SessionExpiredError:
                 if copies.is_deduplicated:
                     raise
@@ -154,3 +194,9 @@ class Writer:
         )
         error.is_final = True
         raise error
+
+
+def _create_unknown_outcome(message: str, request_id: str) -> OutcomeUnknownError:
+    error = OutcomeUnknownError(message)
+    error.request_id = request_id
+    return error
