@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -22,12 +23,20 @@ const (
 // runPlanner assigns the shards of all groups whenever this replica is the primary, until ctx ends.
 func (s *server) runPlanner(ctx context.Context) {
 	var shardPlanner planner.Planner
+	var pause atomic.Int64
 	hasWork := func(n *node.Node) bool {
-		return n.Core() != nil && n.Core().IsPrimary() && s.machine.Load().HasShardWorkers()
+		if n.Core() == nil || !n.Core().IsPrimary() {
+			return false
+		}
+		pause.Store(int64(n.Core().Proposer().GetBulkPause()))
+		return s.machine.Load().HasShardWorkers()
 	}
 	for previous := s.proposeAssignments(ctx, nil); ctx.Err() == nil; {
 		if !s.waitUntil(ctx, time.Hour, hasWork) {
 			continue
+		}
+		if shardPlanner.HasBacklog() {
+			_ = clock.Sleep(ctx, time.Duration(pause.Load()))
 		}
 		startedAt := time.Now()
 		requests := shardPlanner.Plan(s.machine.Load())
@@ -44,6 +53,7 @@ func (s *server) runPlanner(ctx context.Context) {
 			_ = clock.Sleep(unanswered, applyPollInterval)
 		}
 		previous = unanswered
+		shardPlanner.SetRoundTrip(time.Since(startedAt) - planDuration)
 		if current := s.engine.Load(); current != nil && current.space.latest.Load().IsLow() {
 			// Assignments take far more space than their log entries, which therefore cause no measurement.
 			_ = clock.Sleep(ctx, maintenanceInterval)

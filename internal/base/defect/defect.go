@@ -69,6 +69,7 @@ const (
 	AdmitAllConnections       Name = "admit-all-connections"
 	IgnoreConnectionBacklog   Name = "ignore-connection-backlog"
 	OmitShedding              Name = "omit-shedding"
+	OmitBulkPause             Name = "omit-bulk-pause"
 )
 
 // ListNames returns all deliberate bugs.
@@ -88,7 +89,7 @@ func ListNames() []Name {
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow,
 		QueueRenewalsWithReleases, PaceAfterLateReply,
 		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding,
-		OmitPrincipalShares,
+		OmitPrincipalShares, OmitBulkPause,
 		OmitLogBudget, AdmitResentCommands,
 	}
 }

@@ -135,6 +135,26 @@ type Load struct {
 	ConnectionCount, LateConnectionCount uint32
 	// BackloggedGatewayCount counts the gateways with a backlog of connections.
 	BackloggedGatewayCount uint32
+	// ApplyLagSumMs sums, over the connections, by how much the applier of their member is late.
+	ApplyLagSumMs uint32
+}
+
+const (
+	// An applier is late by the wait of its oldest entry, less toleratedApplyLag, which covers one slice of due work.
+	toleratedApplyLag = 10 * time.Millisecond
+	// maxCountedApplyLag keeps a few members that cannot keep up from stopping the due work of the whole cell.
+	maxCountedApplyLag = 40 * time.Millisecond
+)
+
+// AddApplyLag counts a member with connectionCount connections, whose oldest unapplied entry has waited for lag.
+func (l *Load) AddApplyLag(connectionCount uint32, lag time.Duration) {
+	l.ApplyLagSumMs += connectionCount * uint32(min(max(lag-toleratedApplyLag, 0), maxCountedApplyLag).Milliseconds())
+}
+
+// GetMeanApplyLag returns by how much the applier of the average connection is late.
+func (l *Load) GetMeanApplyLag() time.Duration {
+	mean := time.Duration(l.ApplyLagSumMs) * time.Millisecond / time.Duration(max(l.ConnectionCount, 1))
+	return min(mean, maxCountedApplyLag)
 }
 
 // Add adds the clients of another part of the tree.
@@ -142,13 +162,14 @@ func (l *Load) Add(other Load) {
 	l.ConnectionCount += other.ConnectionCount
 	l.LateConnectionCount += other.LateConnectionCount
 	l.BackloggedGatewayCount += other.BackloggedGatewayCount
+	l.ApplyLagSumMs += other.ApplyLagSumMs
 }
 
 // GetLoad returns the load of the subscribers that have chosen this parent.
 func (p *Publisher) GetLoad() (load Load) {
 	for _, c := range p.children {
 		if s := c.subscription; c.isStreaming() {
-			load.Add(Load{s.ConnectionCount, s.LateConnectionCount, s.BackloggedGatewayCount})
+			load.Add(Load{s.ConnectionCount, s.LateConnectionCount, s.BackloggedGatewayCount, s.ApplyLagSumMs})
 		}
 	}
 	return load

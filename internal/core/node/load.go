@@ -27,6 +27,7 @@ func (n *Node) reportLoad() {
 		return
 	}
 	childLoad := current.publisher.GetLoad()
+	childLoad.AddApplyLag(current.ownConnectionCount, current.getApplyLag())
 	current.connectionCount = childLoad.ConnectionCount + current.ownConnectionCount
 	if current.Core != nil {
 		current.Core.SetConnectionCount(current.connectionCount)

@@ -117,6 +117,14 @@ func TestRoundOfSeveralCommandsContinuesWithoutReadingTheGroup(t *testing.T) {
 	f.requireBalance(workers...)
 }
 
+func TestLongRoundTripEnlargesTheCommands(t *testing.T) {
+	f, _, first := startLargeRound(t)
+	require.Nil(t, f.submit(first).Error)
+	f.planner.SetRoundTrip(time.Second)
+	require.Len(t, f.planner.Plan(f.machine)[0].GetAssignShards().Assignments, wire.MaxAssignmentsPerCommand)
+	require.True(t, f.planner.HasBacklog())
+}
+
 func TestRoundEndsAtALostCommand(t *testing.T) {
 	f, workers, _ := startLargeRound(t)
 	f.runFor(time.Second)

@@ -14,8 +14,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// MaxAssignmentsPerPlan limits the commands of one call of Plan, for which other requests wait. Twice as many made a
-// first assignment no faster, and their p99 half as long again.
+// MaxAssignmentsPerPlan limits the commands of one call of Plan, for which other requests wait, unless SetRoundTrip
+// raises that limit. With fast commits, twice as many made a first assignment no faster, and the p99 1.5 times as long.
 const MaxAssignmentsPerPlan = wire.MaxAssignmentsPerCommand / 2
 
 const (
@@ -26,6 +26,8 @@ const (
 	replanIntervalPerWorker = 64 * time.Microsecond
 	// maxRoundAge bounds how long the rest of a round delays more urgent assignments, such as those after a crash.
 	maxRoundAge = 4 * time.Second
+	// roundTripPerAssignment is about twice the time in which a member applies one assignment.
+	roundTripPerAssignment = 10 * time.Microsecond
 )
 
 // Planner holds a copy of the groups of one state machine. The zero value is ready for use.
@@ -36,11 +38,13 @@ type Planner struct {
 	// nextIndex rotates through versions, so that a busy group does not delay the others.
 	nextIndex  int
 	hasBacklog bool
+	// extraBudget is added to MaxAssignmentsPerPlan.
+	extraBudget int
 	// sentEpochs holds the epochs of the last requests, by path.
 	sentEpochs map[string]uint64
 }
 
-// Plan returns AssignShards requests with at most MaxAssignmentsPerPlan assignments in all. The caller proposes
+// Plan returns AssignShards requests with a limited number of assignments in all. The caller proposes
 // them and calls Plan again once they are answered or applied, after a pause unless HasBacklog is true.
 //
 // The first call for a machine reads every shard. A later call continues a round, or takes time in proportion to the
@@ -48,7 +52,7 @@ type Planner struct {
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
 	clear(p.sentEpochs)
-	position, budget := machine.Position(), MaxAssignmentsPerPlan
+	position, budget := machine.Position(), MaxAssignmentsPerPlan+p.extraBudget
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]
@@ -58,7 +62,8 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 			if g.Version == current.Version && position.LeaseClock < g.nextRoundAt || !g.update(machine) {
 				continue
 			}
-			g.unsent, g.roundTerm, current = planRound(g, budget), position.Term, g.GroupVersion
+			g.unsent = planRound(g, min(budget, MaxAssignmentsPerPlan))
+			g.roundTerm, current = position.Term, g.GroupVersion
 			g.nextRoundAt = g.getNextRoundTime()
 		}
 		if count := min(len(g.unsent), budget); count > 0 {
@@ -69,8 +74,15 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 			p.sentEpochs[g.Path] = current.Epoch
 		}
 	}
-	p.hasBacklog = budget == 0
+	p.hasBacklog = budget <= p.extraBudget
 	return requests
+}
+
+// SetRoundTrip reports how long the previous commands took until they were applied. One command is in flight at a time,
+// so a long round trip needs larger ones for the same rate.
+func (p *Planner) SetRoundTrip(roundTrip time.Duration) {
+	count := min(int(roundTrip/roundTripPerAssignment), wire.MaxAssignmentsPerCommand)
+	p.extraBudget = max(count-MaxAssignmentsPerPlan, 0)
 }
 
 // canContinueRound reports whether the previous command of a round has been applied, and neither an operator nor another
@@ -108,7 +120,7 @@ func (p *Planner) AreRequestsApplied() bool {
 	})
 }
 
-// HasBacklog reports whether the last call of Plan stopped at its limit.
+// HasBacklog reports whether the last call of Plan made at least MaxAssignmentsPerPlan assignments.
 func (p *Planner) HasBacklog() bool { return p.hasBacklog }
 
 // updateGroups makes p.groups hold exactly the groups of p.versions. It replaces the copy of a group that has shrunk,

@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
 const (
 	// sliceInterval is the idle time before each slice.
 	sliceInterval = 2 * time.Millisecond
-	// maxBackupWait bounds how long a slice waits for a backup outside the fastest majority, whose clients
-	// would otherwise wait behind a growing backlog.
-	maxBackupWait = 10 * time.Millisecond
 	// targetSliceDuration is how long the primary may need to apply an enlarged slice, for which other requests wait.
 	targetSliceDuration = 6 * time.Millisecond
+	// A second slice follows an unapplied one after slicePeriod, so a slow commit does not leave the appliers idle.
+	slicePeriod = 2 * targetSliceDuration
 )
 
 // slicePacer decides which entries perform a slice of the state machine's due work. Entries can commit
@@ -25,13 +25,13 @@ type slicePacer struct {
 	// lastCommittedIndex is that of the last committed entry with a slice.
 	lastCommittedIndex uint64
 	// busyAt is the latest time at which a slice was proposed, or a committed one awaited its application
-	// by the primary or by a majority. majorityBusyAt disregards the primary. backupBusyAt is for the slowest backup.
-	busyAt, majorityBusyAt, backupBusyAt time.Duration
+	// by the primary or by a majority. majorityBusyAt disregards the primary.
+	proposedAt, busyAt, majorityBusyAt time.Duration
 	// appliedIndexByID is from the heartbeat replies.
 	appliedIndexByID map[uint64]uint64
 }
 
-func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, majorityIndex, slowestIndex uint64) {
+func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, majorityIndex uint64) {
 	p.unappliedIndexes = slices.DeleteFunc(p.unappliedIndexes, func(index uint64) bool {
 		if index <= commitIndex {
 			p.busyAt, p.lastCommittedIndex = now, index
@@ -41,20 +41,21 @@ func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, ma
 		}
 		return index <= min(ownIndex, majorityIndex)
 	})
-	if slowestIndex < p.lastCommittedIndex {
-		p.backupBusyAt = now
-	}
 }
 
 func (p *slicePacer) recordSlice(now time.Duration, index uint64) {
-	p.unappliedIndexes, p.majorityBusyAt, p.busyAt = append(p.unappliedIndexes, index), now, now
+	p.unappliedIndexes = append(p.unappliedIndexes, index)
+	p.proposedAt, p.majorityBusyAt, p.busyAt = now, now, now
 }
 
 // getNextSliceTime waits for the primary only for a bounded time, because
 // the backups serve even while the primary's disk keeps it from applying.
 func (p *slicePacer) getNextSliceTime() time.Duration {
-	busyAt := max(p.busyAt, min(p.backupBusyAt, p.majorityBusyAt+maxBackupWait))
-	return min(busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
+	dueAt := min(p.busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
+	if len(p.unappliedIndexes) <= 1 {
+		dueAt = min(dueAt, p.proposedAt+slicePeriod)
+	}
+	return dueAt
 }
 
 // sliceSizer enlarges the slices while a backlog lasts. Each slice waits for a commit and for the backups, so small
@@ -92,17 +93,18 @@ func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
 	return p.term.pacer.appliedIndexByID[raftID]
 }
 
-// getSlowestAppliedIndex disregards a backup that is down or is catching up on the log.
-func (p *Proposer) getSlowestAppliedIndex() uint64 {
-	slowestIndex := p.node.CommitIndex()
-	if p.position.HasDueWork {
-		for raftID, index := range p.term.pacer.appliedIndexByID {
-			if p.node.IsLogCurrent(raftID) {
-				slowestIndex = min(slowestIndex, index)
-			}
-		}
+// GetBulkPause returns the time by which the primary delays each slice of due work and each command of the planner.
+// That is the mean lag of the appliers for which the clients wait, so the bulk work slows to their rate.
+// See journal/mass-takeover.md.
+func (p *Proposer) GetBulkPause() time.Duration {
+	if p.term == nil || defect.IsEnabled(defect.OmitBulkPause) {
+		return 0
 	}
-	return slowestIndex
+	return p.term.loads.getMeanApplyLag()
 }
 
-func (p *Proposer) isSliceAllowed() bool { return p.now >= p.term.pacer.getNextSliceTime() }
+func (p *Proposer) getNextSliceTime() time.Duration {
+	return p.term.pacer.getNextSliceTime() + p.GetBulkPause()
+}
+
+func (p *Proposer) isSliceAllowed() bool { return p.now >= p.getNextSliceTime() }

@@ -6,27 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
+// An entry is proposed and committed each millisecond, while a slice takes ten to apply.
 func TestSlicesBuildNoBacklogOnThePrimary(t *testing.T) {
-	requireNoBacklog(t, func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64) {
-		pacer.recordProgress(now, commitIndex, appliedIndex, commitIndex, commitIndex)
-	})
-}
-
-func TestSlicesBuildNoBacklogOnTheSlowestBackup(t *testing.T) {
-	requireNoBacklog(t, func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64) {
-		pacer.recordProgress(now, commitIndex, commitIndex, commitIndex, appliedIndex)
-	})
-}
-
-// requireNoBacklog proposes and commits an entry each millisecond, while a slice takes ten to apply.
-func requireNoBacklog(
-	t *testing.T,
-	recordProgress func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64),
-) {
-	t.Helper()
 	const sliceDuration = 10 * time.Millisecond
 	var pacer slicePacer
 	applyTimes, appliedIndex, sliceCount := []time.Duration{0}, uint64(0), 0
@@ -35,7 +20,7 @@ func requireNoBacklog(
 		for appliedIndex < commitIndex && applyTimes[appliedIndex+1] <= now {
 			appliedIndex++
 		}
-		recordProgress(&pacer, now, commitIndex, appliedIndex)
+		pacer.recordProgress(now, commitIndex, appliedIndex, commitIndex)
 		appliedAt := max(now, applyTimes[commitIndex])
 		if now >= pacer.getNextSliceTime() {
 			pacer.recordSlice(now, commitIndex+1)
@@ -51,23 +36,35 @@ func requireNoBacklog(
 func TestSlicesContinueWhileThePrimaryAppliesNothing(t *testing.T) {
 	var pacer slicePacer
 	pacer.recordSlice(0, 1)
-	pacer.recordProgress(idleStampInterval, 1, 0, 1, 1)
+	pacer.recordSlice(0, 2)
+	pacer.recordProgress(idleStampInterval, 2, 0, 2)
 	require.Equal(t, idleStampInterval, pacer.getNextSliceTime())
 }
 
-func TestSlicesContinueWhileABackupAppliesNothing(t *testing.T) {
+func TestThirdSliceWaitsForAMajority(t *testing.T) {
 	var pacer slicePacer
 	pacer.recordSlice(0, 1)
-	pacer.recordProgress(0, 1, 1, 1, 0)
-	pacer.recordProgress(time.Minute, 1, 1, 1, 0)
-	require.Equal(t, maxBackupWait+sliceInterval, pacer.getNextSliceTime())
+	pacer.recordProgress(slicePeriod, 1, 1, 0)
+	require.Equal(t, slicePeriod, pacer.getNextSliceTime())
+	pacer.recordSlice(slicePeriod, 2)
+	pacer.recordProgress(time.Minute, 2, 2, 0)
+	require.Greater(t, pacer.getNextSliceTime(), time.Minute)
 }
 
-func TestSlicesWaitForAMajority(t *testing.T) {
-	var pacer slicePacer
-	pacer.recordSlice(0, 1)
-	pacer.recordProgress(time.Minute, 1, 1, 0, 0)
-	require.Greater(t, pacer.getNextSliceTime(), time.Minute)
+func TestBulkPauseIsTheMeanApplyLagOfTheConnections(t *testing.T) {
+	p := &Proposer{term: newTermState(2, 0, budget.Estimate{})}
+	reportLag := func(raftID uint64, connectionCount uint32, lag time.Duration) time.Duration {
+		load := memberLoad{connectionCount: connectionCount}
+		load.gateways.AddApplyLag(connectionCount, lag)
+		p.term.loads.record(loadReport{memberLoad: load, raftID: raftID})
+		return p.GetBulkPause()
+	}
+	require.Zero(t, reportLag(1, 0, time.Minute), "a member without clients")
+	require.Zero(t, reportLag(2, 300, targetSliceDuration))
+	require.Equal(t, 5*time.Millisecond, reportLag(3, 100, 30*time.Millisecond))
+	require.Equal(t, 10*time.Millisecond, reportLag(3, 100, time.Minute), "a member that applies nothing")
+	require.Equal(t, 10*time.Millisecond, p.getNextSliceTime()-p.term.pacer.getNextSliceTime())
+	require.Zero(t, reportLag(3, 100, 0))
 }
 
 func TestSlicesGrowToTheirTargetDurationWhileABacklogLasts(t *testing.T) {

@@ -48,13 +48,8 @@ func (p *Proposer) Propose(isWithheld bool) {
 	term := p.term
 	p.updateCredit()
 	term.admission.recordProgress(p.now, p.getFastestAppliedIndex())
-	term.pacer.recordProgress(
-		p.now,
-		p.node.CommitIndex(),
-		p.position.Index,
-		p.node.GetMajorityValue(p.getAppliedIndex),
-		p.getSlowestAppliedIndex(),
-	)
+	majorityIndex := p.node.GetMajorityValue(p.getAppliedIndex)
+	term.pacer.recordProgress(p.now, p.node.CommitIndex(), p.position.Index, majorityIndex)
 	term.sizer.recordProgress(p.now, term.pacer.lastCommittedIndex, *p.position)
 	if isWithheld {
 		return

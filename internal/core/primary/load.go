@@ -14,7 +14,8 @@ const loadReportTimeout = time.Second
 type memberLoad struct {
 	// connectionCount includes that of gateways.
 	connectionCount uint32
-	gateways        logstream.Load
+	// gateways.ApplyLagSumMs includes the voter itself.
+	gateways logstream.Load
 }
 
 // loadReport has raftID 0 for the primary itself.
@@ -47,6 +48,12 @@ func (t *loadTable) record(report loadReport) {
 	} else if t.lateSince == 0 {
 		t.lateSince = now
 	}
+}
+
+// getMeanApplyLag returns by how much the applier of the average client connection is late.
+func (t *loadTable) getMeanApplyLag() time.Duration {
+	all := logstream.Load{ConnectionCount: t.total.connectionCount, ApplyLagSumMs: t.total.gateways.ApplyLagSumMs}
+	return all.GetMeanApplyLag()
 }
 
 func (t *loadTable) areMostClientsOnGateways() bool {

@@ -120,7 +120,7 @@ func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerw
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
 	p.recordLoad(raftID, memberLoad{connectionCount: reply.ConnectionCount, gateways: logstream.Load{
 		ConnectionCount: reply.GatewayConnectionCount, LateConnectionCount: reply.LateConnectionCount,
-		BackloggedGatewayCount: reply.BackloggedGatewayCount,
+		BackloggedGatewayCount: reply.BackloggedGatewayCount, ApplyLagSumMs: reply.ApplyLagSumMs,
 	}})
 }
 
@@ -141,6 +141,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		reply.BackloggedGatewayCount = p.childLoad.BackloggedGatewayCount
 		reply.GatewayConnectionCount = p.childLoad.ConnectionCount
 		reply.LateConnectionCount = p.childLoad.LateConnectionCount
+		reply.ApplyLagSumMs = p.childLoad.ApplyLagSumMs
 	case message.Status != nil:
 		p.completeStatus(message.Status)
 	}
@@ -167,7 +168,7 @@ func (p *Proposer) HasBackupBeyondCommit() bool {
 // VisitTimers passes the times at which Propose is due without further input.
 func (p *Proposer) VisitTimers(visit func(dueAt time.Duration)) {
 	if p.term != nil && p.position.HasDueWork {
-		visit(p.term.pacer.getNextSliceTime())
+		visit(p.getNextSliceTime())
 	}
 	if p.term != nil && p.position.NeedsClock {
 		visit(p.term.clock.stampedAt + idleStampInterval)

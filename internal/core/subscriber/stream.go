@@ -10,6 +10,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
+// minReportedLagChange is the change of the mean apply lag that does not wait for the next periodic subscription. The
+// primary paces its due work by that lag.
+const minReportedLagChange = 5 * time.Millisecond
+
 // stream is the subscriber's side of its subscriptions.
 type stream struct {
 	nonce, sequence uint64
@@ -21,6 +25,8 @@ type stream struct {
 	streamingParent     string
 	unacknowledgedBytes int
 	load                logstream.Load
+	// reportedApplyLag is the mean of the load that the parent last got.
+	reportedApplyLag time.Duration
 	// restartCount numbers the restarts of the log, which make the earlier writes obsolete.
 	restartCount uint64
 }
@@ -135,7 +141,9 @@ func (c *Core) sendSubscriptions() {
 	isDue := c.now >= s.nextSubscriptionAt
 	c.parents.VisitContacts(func(name string) { isDue = isDue || !slices.Contains(s.contacts, name) })
 	if !isDue {
-		if s.unacknowledgedBytes >= logstream.AcknowledgementBytes && c.parent.Name != "" {
+		hasLagChanged := (s.load.GetMeanApplyLag() - s.reportedApplyLag).Abs() >= minReportedLagChange
+		isUrgent := s.unacknowledgedBytes >= logstream.AcknowledgementBytes || hasLagChanged
+		if isUrgent && c.parent.Name != "" {
 			c.sendSubscription(c.parent.Name)
 		}
 		return
@@ -162,7 +170,7 @@ func (c *Core) sendSubscription(name string) {
 		Generation:        c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
 	}
 	if name == c.parent.Name {
-		s.unacknowledgedBytes = 0
+		s.unacknowledgedBytes, s.reportedApplyLag = 0, s.load.GetMeanApplyLag()
 	}
 	if name == c.parent.Name && !c.isExcluded() {
 		subscription.StreamId, subscription.ReceivedIndex = s.id, c.log.Last().Index
@@ -174,6 +182,7 @@ func (c *Core) sendSubscription(name string) {
 		subscription.ConnectionCount = s.load.ConnectionCount
 		subscription.LateConnectionCount = s.load.LateConnectionCount
 		subscription.BackloggedGatewayCount = s.load.BackloggedGatewayCount
+		subscription.ApplyLagSumMs = s.load.ApplyLagSumMs
 	}
 	c.effects.Send(name, &peerwire.PeerMessage{CellId: c.identity.Genesis.GetCellId(), Subscription: subscription})
 }

@@ -731,6 +731,8 @@ type Subscription struct {
 	DirectoryChecksum uint64 `protobuf:"fixed64,9,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
 	// The part of connection_count on gateways that are far behind their parents.
 	LateConnectionCount uint32 `protobuf:"varint,11,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
+	// The sum, over connection_count, of the milliseconds by which the applier of the connection's member is late.
+	ApplyLagSumMs uint32 `protobuf:"varint,30,opt,name=apply_lag_sum_ms,json=applyLagSumMs,proto3" json:"apply_lag_sum_ms,omitempty"`
 	// The longest recent time from a status of the parent to the arrival of the entry that it names.
 	TransferTimeNs int64 `protobuf:"varint,12,opt,name=transfer_time_ns,json=transferTimeNs,proto3" json:"transfer_time_ns,omitempty"`
 	// The subscriber's clock. The parent answers at once, and so lets it measure the round trip.
@@ -840,6 +842,13 @@ func (x *Subscription) GetDirectoryChecksum() uint64 {
 func (x *Subscription) GetLateConnectionCount() uint32 {
 	if x != nil {
 		return x.LateConnectionCount
+	}
+	return 0
+}
+
+func (x *Subscription) GetApplyLagSumMs() uint32 {
+	if x != nil {
+		return x.ApplyLagSumMs
 	}
 	return 0
 }
@@ -2105,8 +2114,10 @@ type HeartbeatReply struct {
 	LateConnectionCount    uint32 `protobuf:"varint,91,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
 	// The part of connection_count that is on gateways.
 	GatewayConnectionCount uint32 `protobuf:"varint,92,opt,name=gateway_connection_count,json=gatewayConnectionCount,proto3" json:"gateway_connection_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in Subscription, for the sender and its children.
+	ApplyLagSumMs uint32 `protobuf:"varint,130,opt,name=apply_lag_sum_ms,json=applyLagSumMs,proto3" json:"apply_lag_sum_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -2261,6 +2272,13 @@ func (x *HeartbeatReply) GetLateConnectionCount() uint32 {
 func (x *HeartbeatReply) GetGatewayConnectionCount() uint32 {
 	if x != nil {
 		return x.GatewayConnectionCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetApplyLagSumMs() uint32 {
+	if x != nil {
+		return x.ApplyLagSumMs
 	}
 	return 0
 }
@@ -3896,7 +3914,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xe0\x04\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\x89\x05\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3907,7 +3925,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10connection_count\x18\a \x01(\rR\x0fconnectionCount\x128\n" +
 	"\x18backlogged_gateway_count\x18\b \x01(\rR\x16backloggedGatewayCount\x12-\n" +
 	"\x12directory_checksum\x18\t \x01(\x06R\x11directoryChecksum\x122\n" +
-	"\x15late_connection_count\x18\v \x01(\rR\x13lateConnectionCount\x12(\n" +
+	"\x15late_connection_count\x18\v \x01(\rR\x13lateConnectionCount\x12'\n" +
+	"\x10apply_lag_sum_ms\x18\x1e \x01(\rR\rapplyLagSumMs\x12(\n" +
 	"\x10transfer_time_ns\x18\f \x01(\x03R\x0etransferTimeNs\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\n" +
@@ -4030,7 +4049,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xf3\x05\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\x9d\x06\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -4050,7 +4069,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
-	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\"\xe1\x02\n" +
+	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\x12(\n" +
+	"\x10apply_lag_sum_ms\x18\x82\x01 \x01(\rR\rapplyLagSumMs\"\xe1\x02\n" +
 	"\tLinkProbe\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12%\n" +

@@ -654,6 +654,13 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplyLagSumMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyLagSumMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnverifiedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedGeneration))
 		i--
@@ -1794,6 +1801,13 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApplyLagSumMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyLagSumMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LatencyNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyNs))
@@ -3578,6 +3592,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.UnverifiedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedGeneration))
 	}
+	if m.ApplyLagSumMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyLagSumMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4056,6 +4073,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.LatencyNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatencyNs))
+	}
+	if m.ApplyLagSumMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyLagSumMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6433,6 +6453,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnverifiedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLagSumMs", wireType)
+			}
+			m.ApplyLagSumMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9352,6 +9391,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLagSumMs", wireType)
+			}
+			m.ApplyLagSumMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14673,6 +14731,25 @@ func (m *Subscription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLagSumMs", wireType)
+			}
+			m.ApplyLagSumMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17580,6 +17657,25 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLagSumMs", wireType)
+			}
+			m.ApplyLagSumMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

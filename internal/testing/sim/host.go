@@ -41,6 +41,8 @@ type host struct {
 	// The log writer and the applier start no work while their groups are paused.
 	logWriter, applier taskGroup
 	extraWriteLatency  time.Duration
+	// eventApplyTime is the time that the applier spends on one event. It needs a settings.requestTime.
+	eventApplyTime time.Duration
 
 	// hasLostData lasts from a loss, rollback or divergence until the replica is a correct, caught-up member again.
 	hasLostData bool

@@ -9,6 +9,8 @@ import (
 // serialWorker is a thread that spends settings.requestTime on each request, in order of arrival.
 type serialWorker struct{ idleAt time.Duration }
 
+func (w *serialWorker) addWork(now, duration time.Duration) { w.idleAt = max(w.idleAt, now) + duration }
+
 // finishAfterWork calls done when worker has processed requestCount more requests. Without a requestTime, that is at once.
 func (p *process) finishAfterWork(worker *serialWorker, requestCount int, done func()) {
 	s := p.simulation
@@ -16,7 +18,7 @@ func (p *process) finishAfterWork(worker *serialWorker, requestCount int, done f
 		done()
 		return
 	}
-	worker.idleAt = max(worker.idleAt, s.now) + time.Duration(requestCount)*s.requestTime + 1
+	worker.addWork(s.now, time.Duration(requestCount)*s.requestTime+1)
 	s.schedule(&p.tasks, worker.idleAt-s.now, done)
 }
 
