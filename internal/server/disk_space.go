@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	maxFlushWait = 500 * time.Millisecond
 	// Compactions for space are maintenanceInterval plus compactionPauseFactor times their duration apart.
 	compactionPauseFactor = 3
+	// fileHistoryLimitBitCount is the number of significant bits in the limit of the file history.
+	fileHistoryLimitBitCount = 4
 )
 
 // spaceMonitor belongs to the log writer, except for latest.
@@ -33,6 +36,8 @@ type spaceMonitor struct {
 	// bufferedBytes is the size of the unflushed state when its growth was last counted.
 	bufferedBytes uint64
 	pressure      logwire.DiskPressure
+	// maxFileHistoryBytes is the last limit that the core was given, or 0.
+	maxFileHistoryBytes uint64
 }
 
 // startSpaceMonitor must run before the log writer.
@@ -47,6 +52,13 @@ func (e *engine) publishSpace(space datadir.Space) {
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
 		e.space.pressure = pressure
 		e.postToCore(func(core *replica.Core) { core.Proposer().SetDiskPressure(pressure) })
+	}
+	// The limit is rounded, so that it changes rarely.
+	maxBytes := max(space.MaxFileHistoryBytes(), 1)
+	maxBytes &^= 1<<max(bits.Len64(maxBytes)-fileHistoryLimitBitCount, 0) - 1
+	if maxBytes != e.space.maxFileHistoryBytes {
+		e.space.maxFileHistoryBytes = maxBytes
+		e.postToCore(func(core *replica.Core) { core.Proposer().SetMaxFileHistoryBytes(maxBytes) })
 	}
 	if e.space.pressure != logwire.DiskPressure_DISK_PRESSURE_NONE && space.IsFilledBy(e.directory.EstimateRequiredBytes(state.HistoryKinds)) {
 		e.postToCore(func(core *replica.Core) { core.Proposer().ReportOversizedHistories() })

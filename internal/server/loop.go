@@ -117,7 +117,10 @@ func (s *server) waitUntil(ctx context.Context, timeout time.Duration, isDone fu
 // nodeEffects implements node.Effects.
 type nodeEffects struct{ *server }
 
-func (s nodeEffects) SetMachine(machine *state.Machine) { s.machine.Store(machine) }
+func (s nodeEffects) SetMachine(machine *state.Machine) {
+	machine.SetWallClock(time.Now)
+	s.machine.Store(machine)
+}
 
 func (nodeEffects) Publish(apply.Publication) {}
 

@@ -124,6 +124,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if machine := c.server.machine.Load(); machine != nil {
 		collectGroupMetrics(sink, machine.DescribeGroups())
 		collectQuotaMetrics(sink, machine.DescribeQuotas())
+		collectFileHistoryMetrics(sink, machine.GetFileHistoryUsage())
 		usage := machine.Usage()
 		sink.addGauge("files", "Files in the cell.", float64(usage.FileCount))
 		sink.addGauge("stored_bytes", "Bytes that count against the storage quota.", float64(usage.StoredBytes))

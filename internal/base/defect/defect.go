@@ -48,6 +48,8 @@ const (
 	ReleaseLocksBeforeFiles Name = "release-locks-before-files"
 	AnswerCloseEarly        Name = "answer-close-early"
 	TakeRevokedShard        Name = "take-revoked-shard"
+	RevealEarlierVersion    Name = "reveal-earlier-version"
+	ReadEvictedRevision     Name = "read-evicted-revision"
 
 	SkipWatchOverGap     Name = "skip-watch-over-gap"
 	ResumeWatchFromStart Name = "resume-watch-from-start"
@@ -82,7 +84,7 @@ func ListNames() []Name {
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,
 		SplitWatchRevision, SkipCompactedEvents, MatchRuleByPrefix, AcceptMissingSecret, ReleaseLocksBeforeFiles,
 		AnswerCloseEarly,
-		TakeRevokedShard,
+		TakeRevokedShard, RevealEarlierVersion, ReadEvictedRevision,
 		AnswerChildWithOldIndex, AcceptForeignReadIndex, ReadFromLostHistory,
 		ForwardOwnChecksum, PublishUnconfirmedState, KeepRouteEpoch, KeepStatusOfSilentParent, IgnoreChildBacklog,
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,

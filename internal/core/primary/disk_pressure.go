@@ -27,6 +27,8 @@ type diskPressure struct {
 	highest logwire.DiskPressure
 	// hasOversizedHistories applies to the next entry that this replica proposes.
 	hasOversizedHistories bool
+	// maxFileHistoryBytes is logwire.Entry.MaxFileHistoryBytes.
+	maxFileHistoryBytes uint64
 }
 
 type diskReport struct {
@@ -36,6 +38,11 @@ type diskReport struct {
 
 // SetDiskPressure reports the pressure of this replica's own disk.
 func (p *Proposer) SetDiskPressure(pressure logwire.DiskPressure) { p.diskPressure.own = pressure }
+
+// SetMaxFileHistoryBytes reports the space that this replica's disk has for the file history. sizeBytes is at least 1.
+func (p *Proposer) SetMaxFileHistoryBytes(sizeBytes uint64) {
+	p.diskPressure.maxFileHistoryBytes = sizeBytes
+}
 
 // ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is
 // the primary and the cell refuses writes, the next entry drops the histories.

@@ -14,6 +14,14 @@ func (m *Machine) execute(request *wire.Request, caller *logwire.Caller) *wire.E
 	if err := m.checkDiskPressure(request); err != nil {
 		return err
 	}
+	err := m.dispatchMutation(request, caller)
+	if err == nil && isAdministrativeMutation(request) {
+		m.fileHistory.RecordAdministration(request, caller.GetPrincipal())
+	}
+	return err
+}
+
+func (m *Machine) dispatchMutation(request *wire.Request, caller *logwire.Caller) *wire.Error {
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_Transaction:
 		if err := m.files.CheckGuard(request, caller); err != nil {
@@ -38,6 +46,8 @@ func (m *Machine) execute(request *wire.Request, caller *logwire.Caller) *wire.E
 		return m.acl.SetRule(operation.SetAcl.Rule)
 	case *wire.Request_SetQuota:
 		return m.quotas.SetQuota(operation.SetQuota, m.countQuotaUse)
+	case *wire.Request_SetHistoryRetention, *wire.Request_PurgeHistory:
+		return m.fileHistory.ExecuteMutation(request)
 	case *wire.Request_SetLimits:
 		m.tx.SetLimits(operation.SetLimits.Limits)
 		return nil

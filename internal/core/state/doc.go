@@ -7,6 +7,7 @@
 //
 //	results       executes each request ID at most once
 //	groups        shard groups; observes the transitions of locks
+//	filehistory   past versions of files, and administrative changes
 //	files, locks  files and transactions; claims and queues
 //	lockhistory   the latest grants and releases of each lock
 //	sessions      leases and ownership

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/filehistory"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
 	"github.com/rookline/lockcell/internal/core/state/lockhistory"
@@ -75,6 +76,7 @@ type Machine struct {
 	// Only ReadEvents uses revisionGaps.
 	revisionGaps revisionGaps
 	trees        *files.TreeReader
+	getWallTime  atomic.Pointer[func() time.Time]
 
 	// mutex guards tx.header and the tables. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
@@ -88,6 +90,8 @@ type Machine struct {
 	groups   *groups.Table
 	results  *results.Table
 	registry *registry.Table
+	// fileHistory has its own mutex against reads.
+	fileHistory *filehistory.Table
 
 	// The remaining fields belong to the goroutine that calls Apply.
 	decoders          [entriesPerPrefetch]logwire.EntryDecoder
@@ -177,6 +181,7 @@ func (m *Machine) applyEntry(entry *Entry, body *logwire.Entry, gatewayNonce uin
 		m.acl.Publish()
 		m.sessions.FlushRenewals()
 		m.history.FlushEntry()
+		m.fileHistory.EndEntry()
 		m.collectEvents(output)
 	}
 	if err := m.tx.EndEntry(); err != nil {
@@ -186,12 +191,18 @@ func (m *Machine) applyEntry(entry *Entry, body *logwire.Entry, gatewayNonce uin
 
 func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Output) {
 	m.tx.TimeUnixUs, m.tx.DiskPressure = body.TimeUnixUs, body.DiskPressure
+	previousRevision, wasIdle := m.tx.Header.Revision, !m.tx.Header.NeedsClock()
+	isFirstEntry := body.Initialize != nil && !m.tx.Header.IsInitialized
 	if body.Initialize != nil {
 		m.initialize(body.Initialize)
 	}
 	m.tx.UpgradeFormat(body.StateFormat)
 	if body.ColdStartFloor != 0 {
 		m.tx.RaiseCounters(body.ColdStartFloor)
+	}
+	m.fileHistory.BeginEntry(body, previousRevision, wasIdle)
+	if isFirstEntry {
+		m.recordInitialization(body.Initialize)
 	}
 	if body.DropsHistories && m.tx.HasFormat5() {
 		m.tx.DropWatchHistory()

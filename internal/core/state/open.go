@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state/access"
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/filehistory"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
 	"github.com/rookline/lockcell/internal/core/state/lockhistory"
@@ -43,7 +44,8 @@ func newMachine(store kv.Store, tx *txn.Txn) *Machine {
 	m.locks = locks.NewTable(tx, m.acl, m.quotas, m.sessions, m.history)
 	m.groups = groups.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks)
 	m.locks.SetObserver(m.groups)
-	m.files = files.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks.CheckSequencer)
+	m.fileHistory = filehistory.NewTable(tx, m.acl)
+	m.files = files.NewTable(tx, m.acl, m.quotas, m.sessions, m.locks.CheckSequencer, m.fileHistory)
 	m.filePrefetcher = files.NewPrefetcher(store)
 	m.trees = files.NewTreeReader(store, m.acl)
 	m.results = results.NewTable(tx, m.acl, m.quotas, m.sessions, results.Executor{
@@ -61,7 +63,7 @@ func (m *Machine) loadTables() error {
 		results.NewLoader(m.results)
 	err := codec.RunInParallel(
 		sessionLoad.LoadLeases, lockLoad.LoadLocks, sessionLoad.LoadSessions, resultLoad.LoadResults, m.acl.Load,
-		m.registry.Load, func() error { return m.history.Load(m.store) })
+		m.registry.Load, m.fileHistory.Load, func() error { return m.history.Load(m.store) })
 	if err != nil {
 		return err
 	}

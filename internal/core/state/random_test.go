@@ -142,12 +142,13 @@ func requireNothingLeaks(t *rapid.T, h *harness) {
 	for kind := byte('a'); kind <= 'z'; kind++ {
 		if !slices.Contains([]byte{
 			codec.KindHeader, codec.KindDigest, codec.KindWatchHistory, codec.KindLockHistory, codec.KindExtension,
-			codec.KindLockJournal,
+			codec.KindLockJournal, codec.KindFileChange, codec.KindHistoryIndex,
 		}, kind) {
 			require.Zero(t, h.countKeys(kind), "keys of kind %c", kind)
 		}
 	}
 	require.Zero(t, h.Usage().StoredBytes)
+	require.Zero(t, h.GetFileHistoryUsage().SizeBytes)
 	require.True(t, h.sessions.IsEmpty())
 	require.True(t, h.results.IsEmpty())
 	require.True(t, h.locks.IsEmpty())

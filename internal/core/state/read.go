@@ -58,8 +58,8 @@ func (m *Machine) read(r *wire.Request, caller *logwire.Caller, holdsMutex bool)
 	}
 }
 
-// readsLoadedRecords reports whether r shows locks, sessions, groups or rules, whose records have no checksum of their
-// own.
+// readsLoadedRecords reports whether r shows locks, sessions, groups or rules, or needs the index of the file history.
+// Their records have no checksum of their own.
 func readsLoadedRecords(r *wire.Request) bool {
 	switch r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_ListLocks,
@@ -67,7 +67,7 @@ func readsLoadedRecords(r *wire.Request) bool {
 		*wire.Request_ListGroups, *wire.Request_GetGroup, *wire.Request_ListShards, *wire.Request_GetWorkerShards:
 		return true
 	default:
-		return false
+		return r.IsHistoryRead()
 	}
 }
 
@@ -76,7 +76,7 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *logwire.Caller, holdsMut
 		return nil, err
 	}
 	if r.IsHistoryRead() {
-		return &wire.Response{Error: wire.NewStateFormatError(wire.Code_FAILED_PRECONDITION, wire.StateFormat6)}, nil
+		return m.readFileHistory(r, caller)
 	}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_GetFile:

@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/filehistory"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -20,6 +22,7 @@ var ErrLoadedDamage = txn.ErrLoadedCorruption
 // The zero Verifier is ready for use.
 type Verifier struct {
 	sums                         txn.KindSums
+	history                      filehistory.Verifier
 	fileCount                    uint64
 	previousKey                  []byte
 	encodedHeader, encodedDigest []byte
@@ -42,6 +45,11 @@ func (v *Verifier) AddRecord(key, value []byte) error {
 		v.sums.Add(kind, codec.HashRecord(key, metadata))
 		v.fileCount += codec.EncodeBool(kind == codec.KindFileInfo)
 		return err
+	case kind == codec.KindFileChange:
+		return v.history.AddChangeRecord(key, value)
+	case kind == codec.KindHistoryIndex:
+		v.sums.Add(kind, codec.HashRecord(key, value))
+		return v.history.AddIndexRecord(key, value)
 	default:
 		v.sums.Add(kind, codec.HashRecord(key, value))
 	}
@@ -59,7 +67,7 @@ func (v *Verifier) Finish() error {
 		return fmt.Errorf("%w: the state has %d files, expected %d", kv.ErrInconsistent, v.fileCount,
 			stored.Header.FileCount)
 	}
-	return stored.CheckSums(v.sums)
+	return cmp.Or(stored.CheckSums(v.sums), v.history.Finish())
 }
 
 // GetPosition returns the position of the verified state, after Finish.

@@ -3,8 +3,10 @@ package audit
 
 import (
 	"log/slog"
+	"strconv"
 	"time"
 
+	"github.com/rookline/lockcell/internal/protocol/administration"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -47,7 +49,7 @@ func NewLog(handlers *Handlers) *Log {
 
 // RecordChange records change unless failure, which is nil after a success, says that it had no effect.
 // revision is 0 if the change has none.
-func (l *Log) RecordChange(client Client, change *Change, revision uint64, failure *wire.Error) {
+func (l *Log) RecordChange(client Client, change *administration.Change, revision uint64, failure *wire.Error) {
 	if l == nil || failure != nil && failure.GetCode() != wire.Code_OUTCOME_UNKNOWN {
 		return
 	}
@@ -55,15 +57,15 @@ func (l *Log) RecordChange(client Client, change *Change, revision uint64, failu
 	if failure != nil {
 		budgets, outcome = l.unknownOutcomes, "unknown"
 	}
-	limit := budgets.admitRecord(budgetKey{principal: client.Principal, operation: change.operation})
+	limit := budgets.admitRecord(budgetKey{principal: client.Principal, operation: change.Operation})
 	if limit == nil {
 		return
 	}
-	record := newRecord(slog.LevelInfo, "audit: administrative change", client, change.operation)
-	record.Add(change.arguments...)
+	record := newRecord(slog.LevelInfo, "audit: administrative change", client, change.Operation)
+	record.Add(change.Arguments...)
 	record.Add("outcome", outcome)
 	if revision != 0 {
-		record.Add("revision", formatNumber(revision))
+		record.Add("revision", strconv.FormatUint(revision, 10))
 	}
 	limit.writeRecord(record)
 }

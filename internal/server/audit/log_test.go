@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/administration"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -89,7 +90,7 @@ func TestEveryAdministrationRequestIsDescribed(t *testing.T) {
 		message.Mutable(fields.Get(index))
 		if class := request.Class(); class != wire.ClassMutation {
 			isChange := request.IsAdministrativeChange()
-			require.Equal(t, isChange, DescribeChange(&request) != nil, fields.Get(index).Name())
+			require.Equal(t, isChange, administration.DescribeChange(&request) != nil, fields.Get(index).Name())
 		}
 	}
 }
@@ -98,6 +99,6 @@ func BenchmarkOrdinaryRequest(b *testing.B) {
 	request := &wire.Request{Operation: &wire.Request_Transaction{}}
 	b.ReportAllocs()
 	for b.Loop() {
-		DescribeChange(request)
+		administration.DescribeChange(request)
 	}
 }

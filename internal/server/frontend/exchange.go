@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/administration"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/server/audit"
 )
 
 // maxInputsPerRound is the number of inputs that the Gateway takes from one socket loop, which then reads no more.
@@ -171,7 +171,7 @@ func (s *Service) RunTask(work, done func()) {
 // OpenBackup implements gateway.Effects.
 func (s *Service) OpenBackup(origin gateway.Origin, minIndex uint64) io.ReadCloser {
 	// The record precedes the transfer, because a client can cancel that after it has most of the data.
-	s.config.Audit.RecordChange(getIdentity(origin.Client), origin.Annotation.(*audit.Change), 0, nil)
+	s.config.Audit.RecordChange(getIdentity(origin.Client), origin.Annotation.(*administration.Change), 0, nil)
 	ctx, cancel := context.WithCancel(s.ctx)
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { _ = reader.Close() })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/administration"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
@@ -30,7 +31,7 @@ func (s *Service) newCall(client *gateway.Client, request *wire.Request, now tim
 	if s.config.Traffic.IsActive() {
 		call.Annotation = s.config.Traffic.RecordRequest(getTrafficClient(client), request)
 	}
-	if change := audit.DescribeChange(request); change != nil {
+	if change := administration.DescribeChange(request); change != nil {
 		call.Annotation = change
 	}
 	return call
@@ -59,7 +60,7 @@ func (s *Service) observeReply(reply gateway.Reply) {
 		return
 	}
 	response, failure := reply.Response, reply.Response.Error
-	if change, isChange := reply.Annotation.(*audit.Change); isChange {
+	if change, isChange := reply.Annotation.(*administration.Change); isChange {
 		s.config.Audit.RecordChange(getIdentity(reply.Client), change, response.Revision, failure)
 	}
 	switch deniedIDs := response.GetRenew().GetDeniedSessionIds(); {

@@ -103,6 +103,15 @@ func (s Space) MaxLogBytes() uint64 {
 	return max(usableBytes-min(usableBytes, lowSpaceReserveCount*s.ReserveBytes()), usableBytes/minLogShareDivisor)
 }
 
+// MaxFileHistoryBytes returns the size that the file history may have. It reaches 0 while the disk still has two
+// reserves more than writes need. A small change takes up to three times its size, with the space for its deletion.
+func (s Space) MaxFileHistoryBytes() uint64 {
+	const sizeDivisor, freeSpaceDivisor = 16, 4
+	usableBytes := s.LogBytes + s.getSpareBytes()
+	surplusBytes := usableBytes - min(usableBytes, lowSpaceReserveCount*s.ReserveBytes())
+	return min(s.TotalBytes/sizeDivisor, surplusBytes/freeSpaceDivisor)
+}
+
 // NeedsFlush reports whether the state should be flushed early, so that the log can be truncated.
 func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.getWorkingBytes()/16 }
 

@@ -20,6 +20,9 @@ const (
 	// Less garbage than this is not worth the syncs of a rewrite, unless space is low.
 	minGarbageBytes = 4 << 20
 
+	// A rewrite copies about copiedBytesPerDeletion bytes in the time that the deletion of one key takes, with its merges.
+	copiedBytesPerDeletion = 4 << 10
+
 	splitFillRatio = 2
 	// A rewrite includes neighbors while the result stays below this size.
 	joinFillRatio = 0.5
@@ -40,18 +43,48 @@ func (r keyRange) containsPartition(p *partition) bool {
 	return r.contains(p.lower) && r.contains(p.largest)
 }
 
-// DeleteRange implements kv.Writer. It is rare, so it rewrites partitions instead of giving every read a tombstone to check.
-// If space is short, it deletes single keys and leaves the rewrite to the cleaning, which can wait for space.
+// DeleteRange implements kv.Writer. It rewrites partitions instead of giving every read a tombstone to check. If the
+// range is a small part of one, or space is short, it deletes single keys and leaves the rewrite to the cleaning.
 func (e *edit) DeleteRange(lower, upper []byte) {
 	deleted := keyRange{lower, upper}
 	for _, p := range slices.Clone(e.partitions) {
 		if bytes.Compare(p.lower, upper) >= 0 || bytes.Compare(lower, p.largest) > 0 {
 			continue
 		}
+		if !deleted.containsPartition(p) && e.deleteFewKeys(p, deleted) {
+			continue
+		}
 		if deleted.containsPartition(p) || e.reserveCopySpace(p.LiveBytes) || !e.deleteKeysIfSmaller(p, deleted) {
 			_ = e.store.stop(e.rewritePartitions([]*partition{p}, deleted))
 		}
 	}
+}
+
+// deleteFewKeys deletes each key of p in deleted, unless a rewrite would be faster or a read fails. It reports whether
+// it has done so.
+func (e *edit) deleteFewKeys(p *partition, deleted keyRange) bool {
+	var keys [][]byte
+	maxKeyCount := min(p.KeyCount/2, p.LiveBytes/copiedBytesPerDeletion)
+	err := e.cursor.seek(p.tables, deleted.lower)
+	for ; err == nil && e.cursor.isValid() && deleted.contains(e.cursor.getRecord().key); err = e.cursor.advance() {
+		if int64(len(keys)) >= maxKeyCount {
+			return false
+		}
+		if r := e.cursor.getRecord(); r.kind != kindDeletion {
+			keys = append(keys, bytes.Clone(r.key))
+		}
+	}
+	if err == nil {
+		e.deleteKeys(keys)
+	}
+	return err == nil
+}
+
+func (e *edit) deleteKeys(keys [][]byte) {
+	for _, key := range keys {
+		e.Delete(key)
+	}
+	e.finishPartition() // The next key may be a smaller one.
 }
 
 // deleteKeysIfSmaller deletes each key of p in deleted, unless that writes more than a copy of the other records would,
@@ -75,10 +108,7 @@ func (e *edit) deleteKeysIfSmaller(p *partition, deleted keyRange) bool {
 	if err != nil || deletionBytes >= keptBytes {
 		return false
 	}
-	for _, key := range keys {
-		e.Delete(key)
-	}
-	e.finishPartition() // The next key may be a smaller one.
+	e.deleteKeys(keys)
 	return true
 }
 

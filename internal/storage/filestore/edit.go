@@ -174,7 +174,9 @@ func (e *edit) finishPartition() {
 		e.mergeTables(start)
 	}
 	e.writer.partition = nil
-	e.changedFiles = append(e.changedFiles, p.file)
+	if !slices.Contains(e.changedFiles, p.file) {
+		e.changedFiles = append(e.changedFiles, p.file)
+	}
 }
 
 func (e *edit) finishTable() {

@@ -71,6 +71,8 @@ type delta struct {
 	chunks        atomic.Pointer[[][]byte]
 	slots         atomic.Pointer[[]atomic.Uint64]
 	deletedRanges atomic.Pointer[[]deletedRange]
+	// hasDeletedRange says for each first byte of a key whether one of deletedRanges may contain it.
+	hasDeletedRange [math.MaxUint8 + 1]atomic.Bool
 	// committedEnd is the position after the last committed batch, or 0 before the first.
 	committedEnd                           atomic.Uint32
 	committedKeyBytes, committedValueBytes atomic.Uint64
@@ -167,7 +169,8 @@ func (d *delta) findVersion(position, end uint32) uint32 {
 }
 
 func (d *delta) isDeletedBetween(key []byte, start, end uint32) bool {
-	return slices.ContainsFunc(*d.deletedRanges.Load(), func(r deletedRange) bool { return start < r.position && r.position < end && r.contains(key) })
+	return d.hasDeletedRange[getPartitionIndex(key)].Load() && slices.ContainsFunc(*d.deletedRanges.Load(),
+		func(r deletedRange) bool { return start < r.position && r.position < end && r.contains(key) })
 }
 
 // allocate starts a new chunk if necessary. A record that exceeds chunkBytes gets a larger one to itself.
@@ -256,6 +259,9 @@ func (d *delta) indexRecord(position, keyHash uint32) {
 // deleteRange keeps the slices of deleted.
 func (d *delta) deleteRange(deleted keyRange) (position uint32) {
 	position = d.allocate(1)
+	for index := getPartitionIndex(deleted.lower); index <= getPartitionIndex(deleted.upper); index++ {
+		d.hasDeletedRange[index].Store(true)
+	}
 	d.deletedRanges.Store(new(append(*d.deletedRanges.Load(), deletedRange{deleted, position})))
 	return position
 }

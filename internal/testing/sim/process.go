@@ -228,8 +228,12 @@ func (p *process) Send(peer string, message *peerwire.PeerMessage) {
 	}
 }
 
-func (p *process) SetPeers(addressByName map[string]string)             { p.addressByName = addressByName }
-func (p *process) SetMachine(*state.Machine)                            {}
+func (p *process) SetPeers(addressByName map[string]string) { p.addressByName = addressByName }
+
+func (p *process) SetMachine(machine *state.Machine) {
+	machine.SetWallClock(func() time.Time { return time.Unix(0, int64(p.host.readClock())) })
+}
+
 func (p *process) AddConditions(_ *wire.ReplicaStatus, done node.Input) { p.post(done) }
 
 func (p *process) ExecuteLocally(call *router.Call) {

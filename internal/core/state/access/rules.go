@@ -13,7 +13,8 @@ import (
 const (
 	// MaxRuleCount keeps the list of all rules within one frame.
 	MaxRuleCount = 3000
-	anyPrincipal = "*"
+	// AnyPrincipal stands for every principal in a rule.
+	AnyPrincipal = "*"
 	observeLock  = wire.PermissionObserveLock
 )
 
@@ -35,7 +36,7 @@ type Rules struct {
 
 // AdmitsSeveralPrincipals reports whether more than one principal, besides the operators, has a permission.
 func (t *Rules) AdmitsSeveralPrincipals() bool {
-	return len(t.ruleCounts) > 1 || t.ruleCounts[anyPrincipal] > 0
+	return len(t.ruleCounts) > 1 || t.ruleCounts[AnyPrincipal] > 0
 }
 
 // IsPermitted reports whether caller has any of the bits of mask on path. A nil caller has all.
@@ -49,7 +50,7 @@ func (t *Rules) IsPermitted(caller *logwire.Caller, path string, mask uint32) bo
 		}
 		prefix := path[:end]
 		if t.rules[aclSubject{prefix, caller.Principal}]&mask != 0 ||
-			t.rules[aclSubject{prefix, anyPrincipal}]&mask != 0 {
+			t.rules[aclSubject{prefix, AnyPrincipal}]&mask != 0 {
 			return true
 		}
 	}
@@ -120,7 +121,7 @@ func (t *Rules) authorizeTransaction(transaction *wire.Transaction, caller *logw
 
 // HasAnyPermission reports whether caller has a permission on any path.
 func (t *Rules) HasAnyPermission(caller *logwire.Caller) bool {
-	return caller == nil || caller.Operator || t.ruleCounts[caller.Principal] > 0 || t.ruleCounts[anyPrincipal] > 0
+	return caller == nil || caller.Operator || t.ruleCounts[caller.Principal] > 0 || t.ruleCounts[AnyPrincipal] > 0
 }
 
 // requireAnyRule keeps a principal without any permission from using up the session quota.

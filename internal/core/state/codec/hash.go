@@ -46,8 +46,10 @@ func CombineRecordHash(key []byte, valueHash uint64) RecordHash {
 // GetCorruptionClass returns kv.ErrInconsistent if the results of mutations depend on the records of kind, and else
 // kv.ErrCorrupt.
 func GetCorruptionClass(kind byte) error {
-	if kind == KindFileContent || kind == KindWatchHistory || kind == KindLockHistory || kind == KindLockJournal {
+	switch kind {
+	case KindFileContent, KindFileChange, KindWatchHistory, KindLockHistory, KindLockJournal:
 		return kv.ErrCorrupt
+	default:
+		return kv.ErrInconsistent
 	}
-	return kv.ErrInconsistent
 }

@@ -20,12 +20,14 @@ func ReadValue(reader kv.Reader, key []byte) (value []byte, err error) {
 // 0 is a zero byte, which no path, principal or request key contains.
 const (
 	KindACLRule       = 'a' // path 0 principal
+	KindFileChange    = 'b' // segment, ...: see filehistory/records.go; from format 6 on
 	KindFileContent   = 'c' // path: the metadata again and the content
 	KindDigest        = 'd' // the RecordDigest, from format 3 on
 	KindEphemeralFile = 'e' // session ID, path: empty
 	KindFileInfo      = 'f' // path: the metadata
 	KindGatewayResult = 'g' // gateway nonce, number
 	KindLockHistory   = 'h' // generation, bucket, round: a block; before format 6, see lockhistory/format5.go
+	KindHistoryIndex  = 'i' // tag, ...: see filehistory/index_records.go; from format 6 on
 	KindLockJournal   = 'j' // index: the grants and releases of one entry; from format 6 on
 	KindCallerResult  = 'k' // principal 0 request key
 	KindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay

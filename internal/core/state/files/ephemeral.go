@@ -89,7 +89,7 @@ func (t *Table) DeleteEphemeralFiles(owner *sessions.Session, firstPath string) 
 		func(key, _ []byte) (bool, error) {
 			path := string(key[len(prefix):])
 			if info := t.getFileInfo(path); info.ephemeralSessionID == owner.ID {
-				t.deleteFile(path, info, owner.GetEndCause())
+				t.deleteFile(path, info, owner.GetEndCause(), "")
 				t.tx.Work.AddChange(len(path))
 				nextPath, isStepOver = path, t.tx.Work.IsStepOver()
 			}

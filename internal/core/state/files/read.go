@@ -120,7 +120,7 @@ func ListDirectory(view kv.Reader, _ *txn.Header, request *wire.ListDirectory) (
 			break
 		}
 		// The first file of a directory is verified too, since its key supplies the directory's name.
-		info, err := readListedFileInfo(iterator)
+		record, err := readListedRecord(iterator)
 		if err != nil {
 			return nil, err
 		}
@@ -129,26 +129,31 @@ func ListDirectory(view kv.Reader, _ *txn.Header, request *wire.ListDirectory) (
 			isValid = iterator.SeekGE(codec.GetPrefixEnd(iterator.Key()[:len(prefix)+len(name)]))
 			continue
 		}
+		info := record.info.copyTo(new(wire.FileInfo))
 		page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name), Info: info})
 		isValid = iterator.Next()
 	}
 	return &wire.Response{Result: &wire.Response_Directory{Directory: page}}, nil
 }
 
-func readListedFileInfo(iterator *fileIterator) (*wire.FileInfo, error) {
+func readListedRecord(iterator *fileIterator) (fileRecord, error) {
 	value, err := iterator.Value()
 	if err != nil {
-		return nil, err
+		return fileRecord{}, err
 	}
-	record, err := decodeFileRecord(iterator.Key(), value)
-	return record.info.copyTo(new(wire.FileInfo)), err
+	return decodeFileRecord(iterator.Key(), value)
 }
 
 // ReadFiles answers GetFiles.
 func ReadFiles(view kv.Reader, _ *txn.Header, request *wire.GetFiles) (*wire.Response, error) {
+	return CollectFiles(request.Paths, func(path string) (*wire.FileEntry, error) { return readFileEntry(view, path) })
+}
+
+// CollectFiles answers GetFiles with the results of readEntry.
+func CollectFiles(paths []string, readEntry func(path string) (*wire.FileEntry, error)) (*wire.Response, error) {
 	list, contentBytes := new(wire.FileList), 0
-	for index, path := range request.Paths {
-		entry, err := readFileEntry(view, path)
+	for index, path := range paths {
+		entry, err := readEntry(path)
 		if err != nil {
 			return nil, err
 		}
@@ -156,7 +161,7 @@ func ReadFiles(view kv.Reader, _ *txn.Header, request *wire.GetFiles) (*wire.Res
 		if contentBytes > wire.MaxGetFilesBytes {
 			return wire.NewErrorResponse(wire.Code_TOO_LARGE,
 				"the first %d of %d files have %d bytes; the limit of one read is %d, and a mirror has none",
-				index+1, len(request.Paths), contentBytes, wire.MaxGetFilesBytes), nil
+				index+1, len(paths), contentBytes, wire.MaxGetFilesBytes), nil
 		}
 		list.Files = append(list.Files, entry)
 	}

@@ -20,6 +20,8 @@ type Table struct {
 	quotas         *access.QuotaTable
 	sessions       *sessions.Table
 	checkSequencer SequencerCheck
+	recorder       ChangeRecorder
+	change         Change
 	// key and value are scratch space.
 	key, value []byte
 }
@@ -27,8 +29,11 @@ type Table struct {
 // NewTable returns a table that decides the fences of transactions with check.
 func NewTable(
 	tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table, check SequencerCheck,
+	recorder ChangeRecorder,
 ) *Table {
-	return &Table{tx: tx, acl: acl, quotas: quotas, sessions: sessions, checkSequencer: check}
+	t := &Table{tx: tx, acl: acl, quotas: quotas, sessions: sessions, checkSequencer: check, recorder: recorder}
+	t.change.visitValue = t.change.appendContent
+	return t
 }
 
 // getFileInfo falls back to the content record, which has the same metadata. With one corrupt or lost record, the entry

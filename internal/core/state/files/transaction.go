@@ -26,9 +26,9 @@ func (t *Table) ExecuteTransaction(transaction *wire.Transaction, caller *logwir
 	for index, operation := range transaction.Operations {
 		var info fileInfo
 		if operation.Kind == wire.FileOperation_PUT {
-			info = t.putFile(operation, replaced[index])
+			info = t.putFile(operation, replaced[index], caller.GetPrincipal())
 		} else {
-			t.deleteFile(operation.Path, replaced[index], wire.Event_REQUESTED)
+			t.deleteFile(operation.Path, replaced[index], wire.Event_REQUESTED, caller.GetPrincipal())
 		}
 		info.copyTo(results[index])
 	}
@@ -95,7 +95,7 @@ func newFileNotFoundError(path string) *wire.Error {
 	return wire.NewError(wire.Code_NOT_FOUND, "file %q does not exist", path)
 }
 
-func (t *Table) putFile(operation *wire.FileOperation, replaced fileInfo) fileInfo {
+func (t *Table) putFile(operation *wire.FileOperation, replaced fileInfo, principal string) fileInfo {
 	path := operation.Path
 	info := fileInfo{
 		size: uint64(len(operation.Content)), checksum: xxhash.Sum64(operation.Content),
@@ -116,19 +116,21 @@ func (t *Table) putFile(operation *wire.FileOperation, replaced fileInfo) fileIn
 	t.key, t.value = codec.BuildPathKey(t.key, codec.KindFileInfo, path), info.appendTo(t.value[:0])
 	t.value = t.tx.AppendRecordChecksum(t.key, t.value)
 	t.tx.Writes.Set(t.key, t.value)
+	t.recordChange(path, principal, replaced, info)
 	t.key[0], t.value = codec.KindFileContent, append(t.value, operation.Content...)
 	t.tx.Writes.ReplaceWithPayload(t.key, t.value, len(t.value)-len(operation.Content), codec.AbsentRecord)
 	t.changeEphemeralOwner(path, replaced.ephemeralSessionID, info.ephemeralSessionID)
 	return info
 }
 
-func (t *Table) deleteFile(path string, info fileInfo, cause wire.Event_Cause) {
+func (t *Table) deleteFile(path string, info fileInfo, cause wire.Event_Cause, principal string) {
 	t.tx.EmitFileEvent(wire.Event_FILE_DELETED, path, cause)
 	t.tx.Header.StoredBytes -= GetChargedBytes(path, info.size)
 	t.tx.Header.FileCount--
 	t.chargePathQuotas(path, info, fileInfo{})
 	t.key = codec.BuildPathKey(t.key, codec.KindFileInfo, path)
 	t.tx.Writes.Delete(t.key)
+	t.recordChange(path, principal, info, fileInfo{})
 	t.key[0] = codec.KindFileContent
 	t.tx.Writes.Remove(t.key, codec.AbsentRecord)
 	t.changeEphemeralOwner(path, info.ephemeralSessionID, 0)

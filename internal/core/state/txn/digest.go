@@ -30,7 +30,8 @@ func HasValidKind(key []byte) bool { return len(key) > 0 && key[0] >= firstKind 
 // RecordDigest says which records the store must hold. Apply updates it from the same writes as the
 // replicated checksum, and stores it with a hash that binds it to the header and so to that checksum.
 //
-// It omits KindFileContent, whose records repeat those of KindFileInfo, which have the content's checksum.
+// It omits KindFileContent, whose records repeat those of KindFileInfo, which have the content's checksum. It also
+// omits KindFileChange, whose sums are in the records of KindHistoryIndex.
 type RecordDigest struct {
 	sums KindSums
 	// The histories drop all but their newest records by a range deletion. These are the sums of the

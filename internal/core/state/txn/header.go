@@ -46,6 +46,7 @@ type format6Fields struct {
 	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
 	SubscriberCount, RegistryVersion uint64
 	LockJournal                      LockJournal
+	FileHistory                      FileHistory
 }
 
 // format5Fields is zero before the upgrade to format 5.
@@ -90,17 +91,22 @@ type format2Fields struct {
 	LockHistory  LockHistory
 }
 
-// GetPosition returns the position of the state that has h and metadata.
-func (h *Header) GetPosition(metadata []byte) Position {
+// NeedsClock returns Position.NeedsClock.
+func (h *Header) NeedsClock() bool {
 	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.ResultRunCount > 0 || h.SubscriberCount > 0 ||
 		h.LeaseClock < h.GrantsResumeAt
 	for _, queue := range h.ResultQueues {
 		needsClock = needsClock || queue.Head < queue.Tail
 	}
+	return needsClock
+}
+
+// GetPosition returns the position of the state that has h and metadata.
+func (h *Header) GetPosition(metadata []byte) Position {
 	return Position{
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
 		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(),
-		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock, SubscriberCount: h.SubscriberCount,
+		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: h.NeedsClock(), SubscriberCount: h.SubscriberCount,
 	}
 }
 
@@ -184,6 +190,17 @@ type LockJournal struct {
 	TurnCount, BytesSinceTurn uint64
 	// These are the first rounds of the previous and of the current generation.
 	PreviousStartRound, GenerationStartRound uint64
+}
+
+// FileHistory holds the scalars of package filehistory.
+type FileHistory struct {
+	// TimeUnixUs is the time of the current changes. It decreases only when ClockStepCount increases.
+	TimeUnixUs     int64
+	ClockStepCount uint64
+	// Clock measures the ages of changes.
+	Clock time.Duration
+	// The first two count all that have ever existed.
+	SegmentCount, AdministrationCount, ReadPeriodCount uint64
 }
 
 // ResultQueue holds the stored elements with indexes in [Head, Tail).

@@ -133,6 +133,21 @@ func (b *WriteBuffer) DeleteRange(lower, upper []byte) {
 	b.BeginWrite().DeleteRange(lower, upper)
 }
 
+// SetWithoutDigest writes a record of KindFileChange, and returns its hash. That hash and the checksum omit
+// value[payloadStart:].
+func (b *WriteBuffer) SetWithoutDigest(key, value []byte, payloadStart int) codec.RecordHash {
+	hash := codec.HashRecord(key, value[:payloadStart])
+	b.effectHash = codec.MixHash(b.effectHash, uint64(hash))
+	b.BeginWrite().Set(key, value)
+	return hash
+}
+
+// DeleteRangeWithoutDigest deletes the records of KindFileChange in [lower, upper).
+func (b *WriteBuffer) DeleteRangeWithoutDigest(lower, upper []byte) {
+	b.HashEffect(lower, ^xxhash.Sum64(upper))
+	b.BeginWrite().DeleteRange(lower, upper)
+}
+
 // DiscardNewestHistory makes the next DeleteRange of the history of kind cover its newest records too.
 func (b *WriteBuffer) DiscardNewestHistory(kind byte) { b.digest.rotateHistory(kind) }
 

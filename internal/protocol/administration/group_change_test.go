@@ -1,4 +1,4 @@
-package audit
+package administration
 
 import (
 	"testing"
@@ -15,6 +15,6 @@ func TestGroupChangeNamesItsTarget(t *testing.T) {
 		{Action: wire.ChangeGroup_ENABLE}:                                                   {"index", uint32(0)},
 		{Action: wire.ChangeGroup_SET_COSTS, Costs: []*wire.ShardCost{{Index: 1, Cost: 5}}}: {"costs", "1=5"},
 	} {
-		require.Subset(t, describeGroupChange(request).arguments, expected)
+		require.Subset(t, describeGroupChange(request).Arguments, expected)
 	}
 }

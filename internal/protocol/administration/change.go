@@ -1,4 +1,5 @@
-package audit
+// Package administration describes administrative requests, for the audit log and the administrative history.
+package administration
 
 import (
 	"fmt"
@@ -13,9 +14,9 @@ import (
 
 // Change describes an administrative request. It holds no secret and no reference to the request.
 type Change struct {
-	operation string
-	// arguments alternates between keys and values.
-	arguments []any
+	Operation string
+	// Arguments alternates between keys and values.
+	Arguments []any
 }
 
 // DescribeChange returns nil, without an allocation, unless request is an administrative change. A backup
@@ -30,6 +31,10 @@ func DescribeChange(request *wire.Request) *Change {
 		return newChange("set_limits").addSetFields(operation.SetLimits.GetLimits().ProtoReflect())
 	case *wire.Request_SetQuota:
 		return newChange("set_quota").addSetFields(operation.SetQuota.ProtoReflect())
+	case *wire.Request_SetHistoryRetention:
+		return newChange("set_history_retention").addSetFields(operation.SetHistoryRetention.ProtoReflect())
+	case *wire.Request_PurgeHistory:
+		return newChange("purge_history").addSetFields(operation.PurgeHistory.ProtoReflect())
 	case *wire.Request_ChangeGroup:
 		return describeGroupChange(operation.ChangeGroup)
 	case *wire.Request_RevokeSession:
@@ -54,20 +59,20 @@ func describeGroupChange(request *wire.ChangeGroup) *Change {
 	change := newChange("change_group", "action", strings.ToLower(request.GetAction().String()),
 		"path", request.GetPath())
 	if request.GetWorkerName() != "" {
-		change.arguments = append(change.arguments, "worker_name", request.GetWorkerName())
+		change.Arguments = append(change.Arguments, "worker_name", request.GetWorkerName())
 	}
 	if request.GetLabel() != "" {
-		change.arguments = append(change.arguments, "label", request.GetLabel())
+		change.Arguments = append(change.Arguments, "label", request.GetLabel())
 	}
 	switch request.GetAction() {
 	case wire.ChangeGroup_PIN, wire.ChangeGroup_UNPIN, wire.ChangeGroup_DISABLE, wire.ChangeGroup_ENABLE:
-		change.arguments = append(change.arguments, "index", request.GetIndex())
+		change.Arguments = append(change.Arguments, "index", request.GetIndex())
 	case wire.ChangeGroup_SET_COSTS:
 		var costs []string
 		for _, shard := range request.GetCosts() {
 			costs = append(costs, fmt.Sprintf("%d=%d", shard.GetIndex(), shard.GetCost()))
 		}
-		change.arguments = append(change.arguments, "costs", strings.Join(costs, ","))
+		change.Arguments = append(change.Arguments, "costs", strings.Join(costs, ","))
 	default:
 	}
 	return change.addSetFields(request.GetSettings().ProtoReflect())
@@ -78,14 +83,14 @@ func (c *Change) addSetFields(message protoreflect.Message) *Change {
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		if field := fields.Get(index); message.Has(field) {
-			c.arguments = append(c.arguments, string(field.Name()), message.Get(field).Interface())
+			c.Arguments = append(c.Arguments, string(field.Name()), message.Get(field).Interface())
 		}
 	}
 	return c
 }
 
 func newChange(operation string, arguments ...any) *Change {
-	return &Change{operation: operation, arguments: arguments}
+	return &Change{Operation: operation, Arguments: arguments}
 }
 
 // formatNumber returns a string, because many JSON parsers round numbers above 2^53.

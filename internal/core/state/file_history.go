@@ -1,0 +1,46 @@
+package state
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/state/filehistory"
+	"github.com/rookline/lockcell/internal/core/state/txn"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// SetWallClock gives reads the clock that resolves ages and recognizes future times. Without one, the time of the last
+// entry is the present. No entry uses it.
+func (m *Machine) SetWallClock(getWallTime func() time.Time) { m.getWallTime.Store(&getWallTime) }
+
+// GetFileHistoryUsage describes the history of all files.
+func (m *Machine) GetFileHistoryUsage() filehistory.Usage { return m.fileHistory.GetUsage() }
+
+func (m *Machine) readFileHistory(r *wire.Request, caller *logwire.Caller) (response *wire.Response, err error) {
+	var nowUnixUs int64
+	if getWallTime := m.getWallTime.Load(); getWallTime != nil {
+		nowUnixUs = (*getWallTime)().UnixMicro()
+	}
+	err = m.readView(func(view kv.Reader, h *txn.Header) (err error) {
+		response, err = m.fileHistory.Read(view, h, r, caller, nowUnixUs)
+		return err
+	})
+	return response, err
+}
+
+// isAdministrativeMutation reports whether the administrative history records request.
+func isAdministrativeMutation(request *wire.Request) bool {
+	switch request.GetOperation().(type) {
+	case *wire.Request_SetAcl, *wire.Request_SetLimits, *wire.Request_SetQuota, *wire.Request_ChangeGroup,
+		*wire.Request_RevokeSession, *wire.Request_SetHistoryRetention, *wire.Request_PurgeHistory:
+		return true
+	default:
+		return false
+	}
+}
+
+func (m *Machine) recordInitialization(entry *logwire.Initialize) {
+	operation := &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: entry.Floor}}
+	m.fileHistory.RecordAdministration(&wire.Request{Operation: operation}, "")
+}
