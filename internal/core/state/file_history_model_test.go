@@ -68,7 +68,8 @@ func (m *historyModel) drawTransaction(sessionID uint64) *wire.Request {
 		operation := &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: historyFilePaths[index]}
 		if m.random.IntN(4) > 0 {
 			operation.Kind = wire.FileOperation_PUT
-			operation.Content = []byte(strings.Repeat(fmt.Sprint(m.random.Uint32()), m.random.IntN(4)*m.random.IntN(30)))
+			repeatCount := m.random.IntN(4) * m.random.IntN(30)
+			operation.Content = []byte(strings.Repeat(fmt.Sprint(m.random.Uint32()), repeatCount))
 			operation.EphemeralSessionId = drawElement(m.random, sessionID, 0, 0, 0, 0, 0, 0)
 		}
 		transaction.Operations = append(transaction.Operations, operation)

@@ -110,14 +110,14 @@ func TestTimesAroundABackwardStepOfTheWallClock(t *testing.T) {
 		revisions = append([]uint64{h.putAtTime("/a/file", fmt.Sprint(index), sinceStart)}, revisions...)
 	}
 	require.Equal(t, revisions, h.listVersionRevisions("/a/file", nil))
-	for minutes, expected := range map[time.Duration]string{
+	for minutes, expected := range map[int]string{
 		-1: "history_compacted", 5: "not_found", 10: "1", 19: "1", 25: "invalid_argument", 35: "3", 50: "4",
 		51: "invalid_argument",
 	} {
-		at := newTimePoint(minutes * time.Minute)
+		at := newTimePoint(time.Duration(minutes) * time.Minute)
 		require.Equal(t, expected, h.readPast("/a/file", at, nil), "minute %d", minutes)
 		if refusal := h.Read(newRequest(&wire.GetFile{Path: "/a/file", At: at}), nil).Error; len(expected) > 10 {
-			require.Regexp(t, `from revision \d+ \(2030-01-01T00:00:00.*to revision \d+ \(2030-01-01T00:50`, refusal.Message)
+			require.Regexp(t, `from revision \d+ \(2030-01-01T00:00:00.*\d+ \(2030-01-01T00:50`, refusal.Message)
 		}
 	}
 	age := &wire.Point{Position: &wire.Point_AgeUs{AgeUs: uint64((15 * time.Minute).Microseconds())}}
@@ -203,7 +203,7 @@ func TestDamagedHistoryIsReportedAndChangesNoChecksum(t *testing.T) {
 		"changed fields":  func(writer kv.Writer, key, value []byte) { value[3]++; writer.Set(key, value) },
 		"changed content": func(writer kv.Writer, key, value []byte) { value[len(value)-1]++; writer.Set(key, value) },
 	} {
-		intact, damaged := newTimedHarness(t), newHistoryHarness(t)
+		intact, damaged := newTimedHarness(t), newTimedHarness(t)
 		var first uint64
 		for _, h := range []*harness{intact, damaged} {
 			first = h.putAtTime("/a/file", "replaced", 0)

@@ -11,6 +11,8 @@ type SimulationBounds struct {
 	AnswersClosesAtOnce bool
 	// WatchSegmentBytes is the least amount of watch history that is retained.
 	WatchSegmentBytes uint64
+	// FileHistoryBytes is the most file history that is retained.
+	FileHistoryBytes uint64
 }
 
 // SetSimulationBounds must precede Apply, with the same lowered bounds on every replica of the cell. It also gives
@@ -21,5 +23,5 @@ func (m *Machine) SetSimulationBounds(lowered SimulationBounds) {
 	m.tx.Bounds.AnswersClosesAtOnce = lowered.AnswersClosesAtOnce
 	m.tx.Bounds.WatchSegmentBytes = cmp.Or(lowered.WatchSegmentBytes, m.tx.Bounds.WatchSegmentBytes)
 	m.tx.Bounds.LockHistoryBucketCount, m.tx.Bounds.LockHistoryTurnBytes = 3, 128
-	m.tx.Bounds.LockHistoryRoundsPerCompaction = 4
+	m.tx.Bounds.LockHistoryRoundsPerCompaction, m.tx.Bounds.MaxFileHistoryBytes = 4, lowered.FileHistoryBytes
 }

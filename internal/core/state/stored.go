@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/filehistory"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -35,10 +36,13 @@ func ReadPosition(reader kv.Reader) (Position, error) {
 }
 
 // ComputeDigest hashes every key and value. Replicas that run one version of the program have equal
-// digests at equal indexes.
+// digests at equal indexes. It has only the checksums of replaced contents, which a replica may have lost to damage.
 func ComputeDigest(reader kv.Reader) (uint64, error) {
 	var digest uint64
 	err := kv.ScanRange(reader, nil, nil, func(key, value []byte) (bool, error) {
+		if len(key) > 0 && key[0] == codec.KindFileChange {
+			value = filehistory.TrimContent(key, value)
+		}
 		digest = codec.MixHash(codec.MixHash(digest, xxhash.Sum64(key)), xxhash.Sum64(value))
 		return true, nil
 	})

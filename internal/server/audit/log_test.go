@@ -102,3 +102,7 @@ func BenchmarkOrdinaryRequest(b *testing.B) {
 		administration.DescribeChange(request)
 	}
 }
+
+func newChange(operation string, arguments ...any) *administration.Change {
+	return &administration.Change{Operation: operation, Arguments: arguments}
+}

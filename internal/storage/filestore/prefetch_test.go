@@ -48,7 +48,7 @@ func TestPrefetchAnnouncesEveryReadOfTheFollowingLookups(t *testing.T) {
 	const keyCount = 6000
 	memory, value := vfs.NewMem(), bytes.Repeat([]byte("v"), 60)
 	f := newFixture(t, newOptions(memory), keyCount)
-	f.hashSeed = 1 // With some seeds two hashes collide, which costs a read that Prefetch does not announce.
+	f.hashSeed = 1                        // With some seeds two hashes collide, which costs a read that Prefetch does not announce.
 	for _, stride := range []int{2, 14} { // Odd keys are absent, and some are in two tables.
 		batch := f.Buffered().NewBatch()
 		for number := 0; number < keyCount; number += stride {

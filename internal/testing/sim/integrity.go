@@ -87,7 +87,7 @@ func (h *host) damageFile() bool {
 		return nil
 	})
 	s.requireNoError(errors.Join(err, batch.Commit(h.getEngine().machine.Position().Index)))
-	h.hasLostData = true
+	h.hasLostData, s.model.timeline.hasDamagedFile = true, true
 	return true
 }
 

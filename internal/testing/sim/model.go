@@ -75,7 +75,8 @@ type model struct {
 	simulation *simulation
 	operations []*operation
 	// history holds the state after each entry that may have changed it.
-	history []modelState
+	history  []modelState
+	timeline fileTimeline
 
 	leaseClock                   time.Duration
 	lastSequencer, lastSessionID uint64
@@ -108,11 +109,15 @@ func (m *model) applyEntry(body *logwire.Entry, commands []*logwire.Command, out
 	if body.GetInitialize() != nil {
 		m.historyStartRevision = output.Position.Revision
 	}
+	m.startTimeline(output.Position.Format)
 	m.advanceLeaseClock(body)
 	for i, command := range commands {
 		response := output.Results[i].Response
 		eventCount := countEventsUpTo(events, response.Revision)
 		m.applyCommand(m.findOperation(command.Request), response, events[:eventCount])
+		if request := command.Request; request.GetTransaction() != nil || request.GetSetAcl() != nil {
+			m.recordTimelineStep()
+		}
 		events = events[eventCount:]
 	}
 	m.applyDerivedEvents(events)

@@ -80,7 +80,7 @@ func (s *simulation) drawSettings() settings {
 		timing.MaxSilenceTimeout = drawElement(s.random, 0, time.Second)
 	}
 	s.requireNoError(timing.Validate())
-	return settings{
+	chosen := settings{
 		replicaCount: drawElement(s.random, 1, 2, 3, 3, 3, 3, 5, 5, 5, 5), timing: timing,
 		linkLatency:       drawElement(s.random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
 		writeLatency:      drawElement(s.random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond),
@@ -98,6 +98,8 @@ func (s *simulation) drawSettings() settings {
 			gateway.Limits{MaxWatches: 3, MaxLockWaits: 3, MaxBytesInFlight: 32 << 10, MaxBufferedBytes: 4 << 10}),
 		usesFiles: s.drawBool(0.05), firstHostPriority: drawElement[int32](s.random, 0, 0, 0, 1, -1),
 	}
+	chosen.bounds.FileHistoryBytes = 16 * chosen.bounds.WatchSegmentBytes
+	return chosen
 }
 
 // checkRecovery checks that every member catches up, serves requests and has the reference's state.
@@ -126,6 +128,7 @@ func (s *simulation) checkRecovery() {
 	for _, h := range s.gateways {
 		s.checkGatewayRecovery(h)
 	}
+	s.checkRestoredFileHistory()
 }
 
 // checkSessionLiveness checks that a crashed client's session expires and a healthy client's does not,

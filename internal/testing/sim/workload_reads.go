@@ -24,7 +24,8 @@ func (w *workload) drawRead() *wire.Request {
 		&wire.Request{Operation: &wire.Request_ListAcls{ListAcls: &wire.ListAcls{}}})
 }
 
-// resumeWatch reads the watch history of the client's gateway, from its cursor or from an earlier one.
+// resumeWatch reads the watch history of the client's gateway, from its cursor or from an earlier one. It also reads
+// the file history there.
 func (w *workload) resumeWatch() {
 	s := w.simulation
 	if s.drawBool(0.3) {
@@ -33,5 +34,8 @@ func (w *workload) resumeWatch() {
 	// A gateway serves watches only while it is ready.
 	if gateway := s.listAllHosts()[w.gatewayIndex]; gateway.isReady() {
 		w.watchCursor = s.model.checkWatchHistory(gateway.process.machine, w.watchCursor, 1+s.random.IntN(16))
+		if !gateway.hasLostData { // A read would report the damage.
+			s.model.checkFileHistory(gateway.process.machine, w.caller)
+		}
 	}
 }

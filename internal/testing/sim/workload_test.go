@@ -16,11 +16,14 @@ import (
 func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	chosen := newSettings(3)
 	chosen.hasAccessRules, chosen.sharedLockProbability = true, 0.5
-	chosen.bounds = state.SimulationBounds{ExpiryWorkPerEntry: 1, WorkPerStep: 1, WatchSegmentBytes: 256}
+	chosen.bounds = state.SimulationBounds{
+		ExpiryWorkPerEntry: 1, WorkPerStep: 1, WatchSegmentBytes: 256, FileHistoryBytes: 8192,
+	}
 	features := []string{
 		stateCancelledBeforeArrival, stateClaimCancelled, stateEphemeralFileDeleted, stateLockShared, stateGrantDelayed,
 		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied, stateWrongSecret,
 		stateRemovalDeferred, stateWatchDelivered, stateWaitGranted,
+		statePastFileRead, statePastFileDenied, statePastPointEvicted,
 	}
 	result := runScenario(*firstSeed, nil, func(s *simulation) {
 		s.startCell(chosen)

@@ -54,11 +54,13 @@ func (r *reader) newChangeCursor(prefix, firstPath string, afterRevision, lastRe
 		}
 		iterator, err := r.view.NewIterator(buildPathPrefix(nil, s.id, firstPath),
 			newPrefixRange(buildPathPrefix(nil, s.id, prefix)).upper)
-		if err != nil {
+		added := &segmentCursor{Iterator: iterator, segmentID: s.id}
+		switch {
+		case err != nil:
 			c.err = err
-		} else if added := (&segmentCursor{Iterator: iterator, segmentID: s.id}); c.skipChanges(added, added.First(), "") {
+		case c.skipChanges(added, added.First(), ""):
 			heap.Push(c, added)
-		} else {
+		default:
 			c.err = iterator.Close()
 		}
 	}

@@ -78,7 +78,8 @@ func (t *Table) writeIndexRecords() {
 		}
 	}
 	for _, a := range t.changedAccounts {
-		t.key, t.value = append(append(t.key[:0], codec.KindHistoryIndex, accountTag), a.path...), a.appendTo(t.value[:0])
+		t.key = append(append(t.key[:0], codec.KindHistoryIndex, accountTag), a.path...)
+		t.value = a.appendTo(t.value[:0])
 		writeRecord(a.isRemoved, &a.storedHash)
 		a.isChanged = false
 	}

@@ -14,7 +14,7 @@ const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 func formatTime(timeUnixUs int64) string { return time.UnixMicro(timeUnixUs).UTC().Format(timeLayout) }
 
 // refusal is an error that answers a request. Any other error of a read is a failure of the replica.
-type refusal struct{ reply *wire.Error } //nolint:errname // It reads as the answer that it is.
+type refusal struct{ reply *wire.Error }
 
 func (r refusal) Error() string { return r.reply.Message }
 

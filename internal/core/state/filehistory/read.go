@@ -105,7 +105,8 @@ func (r *reader) checkFile(path string, file pastFile, revision uint64, requeste
 		return nil
 	}
 	return refusal{wire.NewError(wire.Code_PERMISSION_DENIED,
-		"principal %q had no read permission while a version of %q at revision %d was current, and has no admin permission",
+		"principal %q has no admin permission, and had no read permission while a version in %q at revision %d "+
+			"was current",
 		r.caller.Principal, requestedPath, revision)}
 }
 
@@ -187,7 +188,8 @@ func (r *reader) lookUpChange(
 func (r *reader) findReplacedFile(path string, revision uint64, current files.Version) (pastFile, error) {
 	file := pastFile{Version: current}
 	for _, s := range r.coverage.segments {
-		if s.last.revision <= revision || s.first.revision > cmp.Or(file.endRevision, current.ModifyRevision, openRevision) {
+		maxRevision := cmp.Or(file.endRevision, current.ModifyRevision, openRevision)
+		if s.last.revision <= revision || s.first.revision > maxRevision {
 			continue
 		}
 		iterator, err := r.view.NewIterator(buildChangeKey(nil, s.id, path, revision+1),

@@ -86,7 +86,8 @@ type change struct {
 }
 
 func appendChangeFields(buffer, key []byte, c *files.Change, at moment) []byte {
-	fields := codec.AppendBytes(codec.AppendNumbers(make([]byte, 0, usualFieldBytes), uint64(at.timeUnixUs)), c.Principal)
+	fields := codec.AppendNumbers(make([]byte, 0, usualFieldBytes), uint64(at.timeUnixUs))
+	fields = codec.AppendBytes(fields, c.Principal)
 	for _, v := range [...]files.Version{c.Previous, c.Next} {
 		fields = codec.AppendNumbers(fields, codec.EncodeBool(v.Exists()))
 		if v.Exists() {

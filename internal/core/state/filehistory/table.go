@@ -89,7 +89,7 @@ func (t *Table) BeginEntry(body *logwire.Entry, previousRevision uint64, wasIdle
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.advanceTime(getEntryTime(body), time.Duration(max(body.ClockAdvanceNs, 0)), wasIdle)
-	t.maxTotalBytes = cmp.Or(body.MaxFileHistoryBytes, unlimitedBytes)
+	t.maxTotalBytes = cmp.Or(body.MaxFileHistoryBytes, t.tx.Bounds.MaxFileHistoryBytes, unlimitedBytes)
 	if t.tx.IsRefusingWrites() || t.maxTotalBytes < changeOverheadBytes {
 		t.maxTotalBytes = 0
 	}

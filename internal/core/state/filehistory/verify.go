@@ -27,6 +27,12 @@ func (v *Verifier) AddChangeRecord(key, value []byte) error {
 	return err
 }
 
+// TrimContent returns a record of KindFileChange without its replaced content.
+func TrimContent(key, value []byte) []byte {
+	_, content, _ := decodeSealedFields(key, value)
+	return value[:len(value)-len(content)]
+}
+
 // AddIndexRecord takes a record of KindHistoryIndex, after all those of KindFileChange.
 func (v *Verifier) AddIndexRecord(key, value []byte) error {
 	if len(key) < indexPrefixBytes || key[1] != segmentTag {

@@ -67,28 +67,37 @@ func (r *reader) findNewestChanges(selected selection, start changeLocation, max
 		if s.first.revision > start.revision || s.last.revision < minRevision {
 			continue
 		}
-		for _, keys := range selected.listKeyRanges(s.id) {
-			iterator, err := r.view.NewIterator(keys.lower, keys.upper)
-			if err != nil {
-				return nil, err
+		err := r.visitChangeKeys(selected, s.id, func(path []byte, revision uint64) {
+			if revision >= minRevision &&
+				(revision < start.revision || revision == start.revision && string(path) >= start.path) {
+				newest = append(newest, changeLocation{revision, s.id, string(path)})
 			}
-			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-				path, revision := parseChangeKey(iterator.Key())
-				if revision >= minRevision &&
-					(revision < start.revision || revision == start.revision && string(path) >= start.path) {
-					newest = append(newest, changeLocation{revision, s.id, string(path)})
-				}
-				if len(newest) == 2*maxCount {
-					keepNewest()
-				}
+			if len(newest) == 2*maxCount {
+				keepNewest()
 			}
-			if err := iterator.Close(); err != nil {
-				return nil, err
-			}
+		})
+		if err != nil {
+			return nil, err
 		}
 		keepNewest()
 	}
 	return newest, nil
+}
+
+func (r *reader) visitChangeKeys(selected selection, segmentID uint64, visit func(path []byte, revision uint64)) error {
+	for _, keys := range selected.listKeyRanges(segmentID) {
+		iterator, err := r.view.NewIterator(keys.lower, keys.upper)
+		if err != nil {
+			return err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			visit(parseChangeKey(iterator.Key()))
+		}
+		if err := iterator.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendVersion omits a version that the caller may not read, and the deletion of one.

@@ -37,6 +37,8 @@ type Bounds struct {
 	LockHistoryRingSize        uint64
 	// A bucket of the lock history has its turn whenever the journal has grown by LockHistoryTurnBytes.
 	LockHistoryBucketCount, LockHistoryTurnBytes, LockHistoryRoundsPerCompaction uint64
+	// MaxFileHistoryBytes, unless it is 0, applies to the entries that have no such limit.
+	MaxFileHistoryBytes uint64
 }
 
 // DefaultBounds are the bounds of every real cell.
