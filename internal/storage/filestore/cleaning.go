@@ -51,7 +51,7 @@ func (e *edit) DeleteRange(lower, upper []byte) {
 		if bytes.Compare(p.lower, upper) >= 0 || bytes.Compare(lower, p.largest) > 0 {
 			continue
 		}
-		if !deleted.containsPartition(p) && e.deleteFewKeys(p, deleted) {
+		if !deleted.containsPartition(p) && e.hasCopySpace(p.LiveBytes) && e.deleteFewKeys(p, deleted) {
 			continue
 		}
 		if deleted.containsPartition(p) || e.reserveCopySpace(p.LiveBytes) || !e.deleteKeysIfSmaller(p, deleted) {

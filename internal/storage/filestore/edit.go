@@ -212,9 +212,12 @@ func (e *edit) reserveMergeSpace(tables []*table) bool {
 	return e.reserveCopySpace(sizeBytes)
 }
 
-// reserveCopySpace reports whether an optional copy of sizeBytes leaves space for the rest of the flush.
+// hasCopySpace reports whether an optional copy of sizeBytes leaves space for the rest of the flush.
+func (e *edit) hasCopySpace(sizeBytes int64) bool { return uint64(sizeBytes) <= e.space.FreeBytes/4 }
+
+// reserveCopySpace takes the space of such a copy, if there is enough.
 func (e *edit) reserveCopySpace(sizeBytes int64) bool {
-	if uint64(sizeBytes) > e.space.FreeBytes/4 {
+	if !e.hasCopySpace(sizeBytes) {
 		return false
 	}
 	e.space.FreeBytes -= uint64(sizeBytes)
