@@ -909,6 +909,11 @@ paths:
                     type: array
                     items: { $ref: "#/components/schemas/Hex64" }
                   ready: { type: boolean }
+                  standby: { type: boolean } # a standby member, which reports no cell until its promotion
+                  standby_addresses:
+                    description: The HTTP addresses of the standby members, which a client skips while any member serves.
+                    type: array
+                    items: { type: string }
                   members:
                     type: array
                     items:
@@ -1040,6 +1045,11 @@ paths:
     get:
       operationId: checkReadiness
       summary: Check that this replica serves requests
+      parameters:
+        - name: standby
+          in: query
+          description: Also accept a standby member that follows its cell. Omit it in the check of a load balancer.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The replica is a caught-up voter or gateway-only member and has just completed a linearizable read.
@@ -1795,7 +1805,7 @@ components:
       required: [name, role, primary, term, applied_index, commit_index, revision, generation, state_checksum, ready, version, members, conditions]
       properties:
         name: { type: string }
-        role: { type: string, enum: [primary, backup, gateway-only, recovering, uninitialized] }
+        role: { type: string, enum: [primary, backup, gateway-only, standby, replaced, recovering, uninitialized] }
         primary: { type: string } # empty if there is none
         term: { $ref: "#/components/schemas/Uint64" }
         applied_index: { $ref: "#/components/schemas/Uint64" }
@@ -1807,6 +1817,7 @@ components:
         ready: { type: boolean }
         problem: { type: string } # why the replica is not ready
         version: { type: string }
+        lag_ms: { type: integer } # on a standby member
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
         conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
 
@@ -1818,6 +1829,15 @@ components:
         state: { type: string, enum: [healthy, degraded, unavailable] }
         primary: { type: string } # empty if there is none
         generation: { type: integer, minimum: 0 } # absent until the replica belongs to a cell
+        standbys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, lag_ms]
+            properties:
+              name: { type: string }
+              lag_ms: { type: integer }
         next_step: { type: string } # the first problem or else the first warning, with its remedy
         problems: { type: array, items: { type: string } }
         warnings: { type: array, items: { type: string } }
@@ -1841,10 +1861,10 @@ components:
       additionalProperties: false
       required: [name, peer_address, voter, gateway_only, role]
       properties:
-        role: { type: string, enum: [voter, learner, gateway] } # a learner becomes a voter once it has caught up
+        role: { type: string, enum: [voter, learner, gateway, standby] } # a learner becomes a voter once it has caught up
         zone: { type: string } # from serve --zone
-        parent: { type: string } # the member from which a gateway with serve --role gateway takes the log
-        lag_ms: { type: integer } # how long that gateway took to apply what its parent had confirmed
+        parent: { type: string } # the member from which a gateway or a standby member takes the log
+        lag_ms: { type: integer } # a gateway's delay behind its parent, or the age of a standby member's state
         name: { type: string }
         peer_address: { type: string }
         client_address: { type: string } # once the member has advertised it

@@ -11,7 +11,7 @@ import (
 // ReplicaStatus is one replica's view of itself and of the cell.
 type ReplicaStatus struct {
 	Name string
-	// Role is "primary", "backup", "gateway-only", "recovering" or "uninitialized".
+	// Role is "primary", "backup", "gateway-only", "standby", "replaced", "recovering" or "uninitialized".
 	Role string
 	// Primary is the name of the primary, or empty.
 	Primary                         string
@@ -50,6 +50,9 @@ type MemberStatus struct {
 	IsVoter     bool
 	// IsGatewayOnly is true for a member that serves clients and never votes.
 	IsGatewayOnly bool
+	// IsStandby is true for a standby member. Lag is then the age of its state.
+	IsStandby bool
+	Lag       time.Duration
 	// Only the primary sets the remaining fields.
 	IsReachable, IsCaughtUp bool
 	LagEntries              uint64
@@ -172,10 +175,11 @@ func convertMemberStatus(member *wire.MemberStatus) MemberStatus {
 		Name:          member.GetName(),
 		PeerAddress:   member.GetPeerAddress(),
 		IsVoter:       member.GetVoter(),
-		IsGatewayOnly: member.GetGatewayOnly(),
-		IsReachable:   member.GetReachable(),
-		IsCaughtUp:    member.GetCaughtUp(),
-		LagEntries:    member.GetLagEntries(),
+		IsGatewayOnly: member.GetGatewayOnly(), IsStandby: member.GetIsStandby(),
+		Lag:         time.Duration(member.GetLagMs()) * time.Millisecond,
+		IsReachable: member.GetReachable(),
+		IsCaughtUp:  member.GetCaughtUp(),
+		LagEntries:  member.GetLagEntries(),
 	}
 }
 

@@ -3,6 +3,7 @@ package deploy_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -53,6 +55,15 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 	runAsOperator("put", "/file")
 	// lockcell_condition exists only during a condition.
 	runAsOperator("quota", "set", "--max-stored-bytes=1")
+	// The primary reports the lag of a standby member once that has registered.
+	_, err := cell.StartGateway(celltest.NewContext(t), localcell.Addresses{}, "--role=standby")
+	require.NoError(t, err)
+	celltest.WaitUntil(t, func() error {
+		if !strings.Contains(cell.FetchPage(primary, "/metrics"), "lockcell_standby_lag_seconds") {
+			return errors.New("no standby member is registered")
+		}
+		return nil
+	})
 	credentials, err := pki.Load(cell.Authority.Issue("prometheus", pki.RoleClient))
 	require.NoError(t, err)
 	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}

@@ -98,6 +98,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The shard handlers of {{ $value }} workers keep failing. "lockcell shards show" has their errors.
+      # The primary keeps reporting a standby member that is stopped or unreachable.
+      - alert: LockcellStandbyLagging
+        expr: max by (job, member) (lockcell_standby_lag_seconds) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby member {{ $labels.member }} is {{ $value }} s behind, so a promotion could lose those writes.
       # One alert for each condition, however many replicas report it.
       - alert: LockcellRefusesRequests
         expr: count by (job, name) (lockcell_condition{severity="refusing"})
@@ -106,7 +113,7 @@ groups:
         annotations:
           summary: The cell refuses requests because of {{ $labels.name }}. "lockcell status" names the remedy.
       - alert: LockcellCondition
-        expr: count by (job, name) (lockcell_condition{severity="warning",name!~"shard.*"})
+        expr: count by (job, name) (lockcell_condition{severity="warning",name!~"shard.*|standby_lagging"})
         for: 5m
         labels: {severity: warning}
         annotations:

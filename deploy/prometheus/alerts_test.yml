@@ -142,6 +142,15 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
       - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="LockcellShardHandlersFailing",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: StandbyLagging
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_standby_lag_seconds{job="lockcell",instance="r1",member="s1"}', values: 0.1x15 60+60x24}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="standby_lagging",severity="warning"}', values: _x16 1x24}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellStandbyLagging",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
   # One brief refusal at 5 minutes, and the 2 minutes after a restore.
   - name: RefusesRequests
     interval: 15s

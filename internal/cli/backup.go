@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/core/generation"
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -120,7 +119,7 @@ func newBackupVerifyCommand() *cobra.Command {
 
 func newBackupRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
-	var afterGeneration uint64
+	var flags restoreFlags
 	var dataDirectory string
 	command := &cobra.Command{
 		Use:   "restore FILE... --data-dir DIR",
@@ -136,25 +135,20 @@ func newBackupRestoreCommand() *cobra.Command {
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is required")
 			}
-			if afterGeneration > generation.Max {
-				return newUsageError("--after-generation is %d, expected 0 to %d", afterGeneration, generation.Max)
+			minGeneration, err := flags.validate(command)
+			if err != nil {
+				return err
 			}
-			if command.Flags().Changed("after-generation") {
-				options.MinGeneration = afterGeneration + 1
-			}
-			grantDelay := options.GrantDelay
-			if grantDelay < 0 || grantDelay > backup.SafeGrantDelay {
-				return newUsageError("--grant-delay is %v, expected 0 to %v", grantDelay, backup.SafeGrantDelay)
-			}
+			grantDelay := flags.grantDelay
+			options.MinGeneration, options.GrantDelay = minGeneration, grantDelay
 			path, heading := arguments[0], "Restored to "+dataDirectory
 			if len(arguments) > 1 {
-				var err error
 				if path, err = chooseBackupFile(command, arguments); err != nil {
 					return err
 				}
 				heading += fmt.Sprintf(" from %s, the most current of %d files", path, len(arguments))
 			}
-			err := processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
+			err = processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
 				summary, err := backup.Restore(input, dataDirectory, options)
 				if err == nil && summary.GrantDelayMs > grantDelay.Milliseconds() {
 					printRaisedGrantDelay(newPrinter(command), grantDelay, summary)
@@ -168,10 +162,7 @@ func newBackupRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the `directory` to create; it must be absent or empty")
-	command.Flags().DurationVar(&options.GrantDelay, "grant-delay", backup.SafeGrantDelay,
-		"the minimum time for which the new cell grants no lock; lower it only if the old cell's leases have ended, and equally on every replica")
-	command.Flags().Uint64Var(&afterGeneration, "after-generation", 0,
-		"give the new cell a generation above this `number`, the last one that you recorded; equally on every replica")
+	flags.register(command, "; equally on every replica")
 	command.Flags().BoolVar(&options.IsCopy, "copy", false,
 		"create an unrelated cell for tests, to which no running client moves; equally on every replica")
 	command.MarkFlagsMutuallyExclusive("copy", "after-generation")

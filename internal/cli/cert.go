@@ -95,14 +95,15 @@ func newCertIssueCommand() *cobra.Command {
 		Short: "Create NAME.crt and NAME.key, signed by the CA",
 		Long: "Create NAME.crt and NAME.key, signed by the CA.\n\n" +
 			"NAME is the --name of a replica, or the principal that ACLs refer to.\n" +
-			"Any number of members with \"serve --role gateway\" can share one certificate with --role gateway.",
+			"Any number of members with \"serve --role gateway\" can share one certificate with --role gateway.\n" +
+			"A certificate with --role standby has the authority of a replica's, because its holder can be promoted.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.issueCertificate(command.OutOrStdout(), arguments[0])
 		},
 	}
 	flags.register(command, pki.DefaultCertificateValidity)
-	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator, replica or gateway")
+	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator, replica, gateway or standby")
 	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil, "DNS names and IP `addresses` of a member's HTTP API, besides loopback")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`directory` for the new files (default: --ca-dir)")
 	return command
@@ -178,7 +179,7 @@ func newCertShowCommand() *cobra.Command {
 }
 
 func printCertificate(output io.Writer, certificate *x509.Certificate) {
-	role, authorityKeyID := string(pki.GetRole(certificate)), certificate.AuthorityKeyId
+	role, authorityKeyID := string(pki.DescribeRole(certificate)), certificate.AuthorityKeyId
 	if certificate.IsCA {
 		role, authorityKeyID = "CA", certificate.SubjectKeyId
 	}

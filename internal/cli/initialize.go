@@ -45,7 +45,7 @@ func newInitCommand() *cobra.Command {
 		return i.printResult(status, func() {
 			replicaCount := 0
 			for _, member := range status.Members {
-				if !member.GatewayOnly {
+				if !member.GatewayOnly && !member.IsStandby() {
 					replicaCount++
 				}
 			}

@@ -65,20 +65,26 @@ func printMembers(p *printer, status apijson.ReplicaStatus) {
 			role = wire.RolePrimary
 		case member.GatewayOnly:
 			role = wire.RoleGatewayOnly
+		case member.IsStandby():
+			role = wire.RoleStandby
 		case !member.Voter:
 			role = "learner"
 		}
+		var lag any = ""
+		if member.Subscription != nil && member.MemberProgress != nil && (member.CaughtUp || member.IsStandby()) {
+			lag = fmt.Sprintf("%dms behind %s", member.LagMs, member.Parent)
+		} else if member.MemberProgress != nil {
+			lag = member.LagEntries
+		}
 		switch {
-		case member.Subscription != nil && member.MemberProgress != nil && member.CaughtUp:
-			p.printRow(member.Name, member.PeerAddress, role, "caught-up", fmt.Sprintf("%dms behind %s", member.LagMs, member.Parent))
 		case member.MemberProgress == nil:
 			p.printRow(member.Name, member.PeerAddress, role, "", "")
 		case !member.Reachable:
-			p.printRow(member.Name, member.PeerAddress, role, "unreachable", member.LagEntries)
+			p.printRow(member.Name, member.PeerAddress, role, "unreachable", lag)
 		case !member.CaughtUp:
-			p.printRow(member.Name, member.PeerAddress, role, "catching-up", member.LagEntries)
+			p.printRow(member.Name, member.PeerAddress, role, "catching-up", lag)
 		default:
-			p.printRow(member.Name, member.PeerAddress, role, "caught-up", member.LagEntries)
+			p.printRow(member.Name, member.PeerAddress, role, "caught-up", lag)
 		}
 	}
 }

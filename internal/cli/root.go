@@ -30,7 +30,8 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Files:",
 		newPutCommand(), newGetCommand(), newGetFilesCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newTransactionCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newMirrorCommand())
 	addCommandGroup(root, "Locks, sessions and shards:", newLockCommand(), newLocksCommand(), newSessionCommand(), newShardsCommand())
-	addCommandGroup(root, "Running a cell:", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newTopCommand(), newConfirmDisksCommand())
+	addCommandGroup(root, "Running a cell:", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newTopCommand(), newConfirmDisksCommand(),
+		newPromoteCommand())
 	addCommandGroup(root, "Administration:", newMemberCommand(), newBackupCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())
 	addCommandGroup(root, "Fault injection:", newDrillCommand())
 	root.AddCommand(newExitCodesTopic(), newSupervisorCommand())

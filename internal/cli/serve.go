@@ -68,7 +68,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.Name, "name", "", "`name` of this replica (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of this replica's data (required)")
 	flags.StringVar(&config.Role, "role", server.RoleVoter,
-		"`role`: voter, or gateway for a member that follows the log and serves clients without a vote")
+		"`role`: voter; gateway, which serves clients without a vote; or standby, which keeps a copy for 'promote'")
 	flags.StringVar(&config.Zone, "zone", "", "`name` of this member's zone or region; members and clients prefer peers in their own")
 	flags.Int32Var(&config.PrimaryPriority, "primary-priority", 0,
 		"the healthy voter with the highest `number` is the primary; among equals, the fastest")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,7 +59,16 @@ func findPrimaryStatus(i *invocation, endpoints []health.Endpoint) *apijson.Repl
 	case current.Role == wire.RolePrimary:
 		return current
 	}
-	response, err := i.execute(&wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{}}})
+	execute := i.execute
+	if current.Role == wire.RoleStandby { // A client sends it no request unless it is pinned.
+		index := slices.IndexFunc(endpoints, func(e health.Endpoint) bool { return e.ReplicaStatus == current })
+		execute = func(request *wire.Request) (*wire.Response, error) {
+			ctx, cancel := i.newRequestContext()
+			defer cancel()
+			return i.executeAt(ctx, endpoints[index].Endpoint, request)
+		}
+	}
+	response, err := execute(&wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{}}})
 	if err == nil {
 		return new(apijson.NewReplicaStatus(response))
 	}
@@ -90,6 +100,9 @@ func printHealth(i *invocation, report cellStatus) {
 	}
 	if report.Generation != nil && *report.Generation > 0 {
 		i.printLine("The generation is %d.", *report.Generation)
+	}
+	for _, member := range report.Standbys {
+		i.printLine("Standby member %s is %d ms behind.", member.Name, member.LagMs)
 	}
 	for _, problem := range report.Problems {
 		i.printLine("- %s", problem)

@@ -38,6 +38,8 @@ func (s nodeEffects) ExecuteLocally(call *router.Call) {
 			response = s.getCellTraffic(operation.GetTraffic)
 		case *wire.Request_ConfirmDisk:
 			response = s.confirmDisk(operation.ConfirmDisk)
+		case *wire.Request_Promote:
+			response = s.promote(operation.Promote)
 		}
 	}, func() { call.Done(response) })
 }
@@ -52,6 +54,11 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	if !ok {
 		problem, _ := s.engineProblem.Load().(string)
 		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: callNode(s, (*node.Node).CellID), Problem: problem}
+		if s.isReplaced.Load() {
+			status.Role = wire.RoleReplaced
+		}
+	} else {
+		status.Promotion = getPromotion(replica.ReadIdentity(current.directory))
 	}
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
@@ -70,9 +77,9 @@ func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
 
 // initializeCell forms a cell and waits until this replica is ready in it.
 func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
-	if s.config.Role == RoleGateway {
+	if s.config.Role == RoleGateway || s.getStatus().Role == wire.RoleStandby {
 		return wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION,
-			"%q is a gateway, which cannot form a cell; pass the voters in --endpoints", s.config.Name)
+			"%q is a %s, which cannot form a cell; pass the voters in --endpoints", s.config.Name, s.config.Role)
 	}
 	proposal := &peerwire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
 	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))

@@ -17,12 +17,14 @@ const (
 
 // addConditions adds the conditions and addresses that the core does not know.
 func (s *server) addConditions(status *wire.ReplicaStatus) {
-	if machine := s.machine.Load(); machine != nil {
+	if machine := s.machine.Load(); machine != nil && status.Role != wire.RoleReplaced {
 		position := machine.Position()
 		status.StateFormat, status.Generation = position.Format, position.GetGeneration()
 		machine.AddConditions(status)
 	}
-	addAddresses(status, s.service.GetHello().MemberDirectory)
+	if status.Standby == nil {
+		addAddresses(status, s.service.GetHello().MemberDirectory)
+	}
 	addZoneCondition(status)
 	s.addSubscribers(status)
 	s.service.AddConditions(status)
@@ -48,7 +50,7 @@ func (s *server) addConflictCondition(status *wire.ReplicaStatus) {
 	}
 	if paths := current.directory.ConflictPaths(); len(paths) > 0 {
 		status.AddCondition(wire.ConditionSeverity_WARNING, "writes_lost",
-			"the cell was started on an old disk and has lost acknowledged writes, which %s holds: "+
+			"the cell was started on an old disk or replaced, and may lack acknowledged writes that %s holds: "+
 				"save them with `lockcell backup extract`, then remove that directory", strings.Join(paths, ", "))
 	}
 }

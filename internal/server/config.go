@@ -30,6 +30,8 @@ const (
 	RoleVoter = "voter"
 	// RoleGateway is a subscriber that serves clients.
 	RoleGateway = "gateway"
+	// RoleStandby is a subscriber that serves no clients, and a voter once it is promoted.
+	RoleStandby = "standby"
 )
 
 // Config holds the settings of one replica.
@@ -40,7 +42,7 @@ type Config struct {
 	Role, Zone string
 	// PrimaryPriority orders the healthy voters as primaries, the highest first.
 	PrimaryPriority int32
-	// Peers maps every replica's name, this one included, to its peer address. A gateway with a PeerAddress can omit itself.
+	// Peers maps every replica's name, this one included, to its peer address. A subscriber with a PeerAddress can omit itself.
 	Peers map[string]string
 	// PeerAddress, if empty, is this replica's address in Peers.
 	PeerAddress, ClientAddress, HTTPAddress string
@@ -125,18 +127,20 @@ func (c *Config) Validate() error {
 	return nil
 }
 
+func (c *Config) startsAsSubscriber() bool { return c.Role == RoleGateway || c.Role == RoleStandby }
+
 func (c *Config) validateRole() error {
 	_, isListed := c.Peers[c.Name]
 	switch {
-	case c.Role != "" && c.Role != RoleVoter && c.Role != RoleGateway:
-		return fmt.Errorf("--role is %q, expected %s or %s", c.Role, RoleVoter, RoleGateway)
+	case c.Role != "" && c.Role != RoleVoter && !c.startsAsSubscriber():
+		return fmt.Errorf("--role is %q, expected %s, %s or %s", c.Role, RoleVoter, RoleGateway, RoleStandby)
 	case c.Role == RoleGateway && c.PrimaryPriority != 0:
 		return fmt.Errorf("--primary-priority is %d, but a gateway cannot be the primary", c.PrimaryPriority)
-	case c.Role == RoleGateway && isListed && len(c.Peers) == 1:
-		return errors.New("--peers lists only this gateway, expected the voters too")
+	case c.startsAsSubscriber() && isListed && len(c.Peers) == 1:
+		return fmt.Errorf("--peers lists only this %s, expected the voters too", c.Role)
 	case isListed:
 		return nil
-	case c.Role != RoleGateway:
+	case !c.startsAsSubscriber():
 		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
 	}
 	if host, _, _ := net.SplitHostPort(c.PeerAddress); host == "" || net.ParseIP(host).IsUnspecified() {

@@ -60,8 +60,12 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		readFailures:       make(chan readFailure, 1),
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
-	open := func() (node.Attach, error) { return e.openVoter(record, confirmations) }
-	if s.config.Role == RoleGateway || replica.IsSubscribingMember(directory) {
+	identity := replica.ReadIdentity(directory)
+	peers := s.config.Peers
+	open := func() (node.Attach, error) { return e.openVoter(peers, record, confirmations) }
+	if promotedPeers := s.config.findPromotedPeers(identity); promotedPeers != nil {
+		peers = promotedPeers
+	} else if s.config.startsAsSubscriber() || identity.GetMembership() != nil {
 		open = e.openSubscriber
 	}
 	opened, err := open()
@@ -74,11 +78,13 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 	return e, nil
 }
 
-func (e *engine) openVoter(record continuity.Store, confirmations replica.Confirmations) (node.Attach, error) {
+func (e *engine) openVoter(
+	peers map[string]string, record continuity.Store, confirmations replica.Confirmations,
+) (node.Attach, error) {
 	s := e.server
 	options := replica.Options{
 		Options: consensus.Options{
-			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
+			Name: s.config.Name, Peers: peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
 			Zone: s.config.Zone, PrimaryPriority: s.config.PrimaryPriority,
 			GetWallTime: func(reading time.Duration) time.Time {
 				return time.Now().Add(reading - s.config.Environment.ReadClock())
@@ -91,7 +97,7 @@ func (e *engine) openVoter(record continuity.Store, confirmations replica.Confir
 		return node.Attach{}, err
 	}
 	opened, err := node.OpenVoter(e.directory, options, e, s.config.Environment.ReadClock)
-	if err == nil && hasSetAsideData {
+	if err == nil && hasSetAsideData && replica.ReadIdentity(e.directory).GetPromotion().GetIndex() == 0 {
 		opened.Replica.Core.ReportSetAsideData()
 	}
 	return opened, err
@@ -109,6 +115,7 @@ func (e *engine) run() error {
 	}
 	e.workers.Go(func() { e.stop(runLogWriter()) })
 	e.workers.Go(e.runSnapshotInstaller)
+	e.startAnnouncements()
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
 	e.workers.Go(e.classifyReadFailures)

@@ -93,12 +93,17 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if status.Role == wire.RolePrimary {
 		for _, member := range status.Members {
 			labels := prometheus.Labels{"member": member.Name}
+			if member.IsStandby {
+				continue
+			}
 			if !member.GatewayOnly { // Alerts compute the fault tolerance from the number of these series.
 				sink.add(prometheus.GaugeValue, "member_healthy", "1 if the member is a reachable, caught-up voter.", toFloat(member.Voter && member.CaughtUp), labels)
 			}
 			sink.add(prometheus.GaugeValue, "member_lag_entries", "Committed entries that the member lacks.", float64(member.LagEntries), labels)
 		}
 	}
+
+	collectStandbyMetrics(sink, status)
 
 	for member, sentBytes := range c.server.mesh.ListSentBytes() {
 		sink.add(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to the member, snapshots included.",

@@ -58,6 +58,8 @@ type server struct {
 	scheduler *handoff.Scheduler
 	// retiring is set at the start of a planned stop.
 	retiring atomic.Bool
+	// isReplaced is set on a voter that has stopped for good, because a promoted cell has replaced its own.
+	isReplaced atomic.Bool
 
 	// engine is nil while none runs; engineProblem then says why.
 	engine        atomic.Pointer[engine]

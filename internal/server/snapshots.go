@@ -142,7 +142,11 @@ func (e *engine) serveStream(connection net.Conn, isRestricted bool) error {
 		return e.serveSnapshot(connection, header.SnapshotRequest)
 	}
 	if isRestricted {
-		return errors.New("a member with a gateway certificate cannot push a snapshot")
+		return errors.New("a member with a gateway certificate cannot push a snapshot or announce a successor")
+	}
+	if header.Successor != nil {
+		e.receiveSuccessor(header.Successor)
+		return nil
 	}
 	return e.receiveSnapshot(connection, header, e.offerSnapshot)
 }

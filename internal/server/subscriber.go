@@ -3,10 +3,12 @@ package server
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -18,18 +20,24 @@ const (
 	unknownSpaceSpoolBytes = 1 << 30
 )
 
-// openSubscriber starts the core of a gateway.
+// openSubscriber starts the core of a gateway or of a standby member.
 func (e *engine) openSubscriber() (node.Attach, error) {
 	s := e.server
 	config, addresses := &s.config, s.directory.own
 	voters := maps.Clone(config.Peers)
 	delete(voters, config.Name)
 	e.directory.EnlargeWriteBuffer() // No failover waits for the restart of a subscriber.
+	if config.Role == RoleStandby {  // An earlier process may have left entries in the page cache.
+		if err := e.directory.Log().Sync(); err != nil {
+			return node.Attach{}, err
+		}
+	}
 	return node.OpenSubscriber(e.directory, subscriber.Options{
 		Name:          config.Name,
 		Zone:          config.Zone,
 		Voters:        voters,
-		IsMember:      config.Role != RoleGateway,
+		IsMember:      !config.startsAsSubscriber(),
+		IsStandby:     config.Role == RoleStandby,
 		IsRestricted:  config.Credentials.HasGatewayRole(),
 		Timing:        config.Timing,
 		PeerAddress:   config.Peers[config.Name],
@@ -44,16 +52,21 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 // WriteLog implements node.SubscriberWorkers.
 func (e *engine) WriteLog(writes []subscriber.LogWrite) { e.subscriberLogInbox.Put(writes...) }
 
-// runSubscriberLogWriter is runLogWriter for a subscriber.
+// runSubscriberLogWriter is runLogWriter for a subscriber. A standby member syncs its log in each maintenanceInterval,
+// and after each write while it is frozen.
 func (e *engine) runSubscriberLogWriter() error {
 	core, maintenanceTicker := e.replica.Subscriber, time.NewTicker(maintenanceInterval)
 	defer maintenanceTicker.Stop()
+	isStandby, isFrozen := e.server.config.Role == RoleStandby, replica.ReadIdentity(e.directory).GetPromotion() != nil
 	for {
 		var err error
 		select {
 		case <-e.subscriberLogInbox.Ready:
 			writes := e.subscriberLogInbox.TakeAll(nil)
 			err = subscriber.WriteLog(e.directory.Log(), writes)
+			if err == nil && isFrozen {
+				err = e.directory.Log().Sync()
+			}
 			if err == nil {
 				// The acknowledgement shares a later round. One for each write would double the loop's wake-ups.
 				e.server.inbox.PutWithoutWakeup(
@@ -63,6 +76,11 @@ func (e *engine) runSubscriberLogWriter() error {
 		case <-e.snapshots.fetched:
 			err = e.awaitInstallation()
 		case <-maintenanceTicker.C:
+			if isStandby {
+				if err := e.directory.Log().Sync(); err != nil {
+					return err
+				}
+			}
 			isCaughtUp, _ := callReplica(e, core.IsCaughtUp)
 			err = e.maintainDirectory(maintenance{e.getTruncationLimits(), isCaughtUp})
 		case <-e.ctx.Done():
@@ -74,7 +92,7 @@ func (e *engine) runSubscriberLogWriter() error {
 	}
 }
 
-// addSubscribers adds the registered gateways to the members in status.
+// addSubscribers adds the registered subscribers to the members in status.
 func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 	machine := s.machine.Load()
 	if machine == nil || len(status.Members) == 0 {
@@ -88,9 +106,11 @@ func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 		if index >= 0 || listed.IsMember {
 			continue
 		}
-		isReachable := !listed.HasMissedRenewal(machine.Position().LeaseClock)
+		leaseClock := machine.Position().LeaseClock
+		isReachable := !listed.HasMissedRenewal(leaseClock)
 		status.Members = append(status.Members, &wire.MemberStatus{
-			Name: listed.Name, Zone: listed.Zone, GatewayOnly: true, Parent: listed.Parent, LagMs: listed.LagMs,
+			Name: listed.Name, Zone: listed.Zone, GatewayOnly: !listed.IsStandby, IsStandby: listed.IsStandby,
+			Parent: listed.Parent, LagMs: uint32(min(listed.GetLag(leaseClock).Milliseconds(), math.MaxUint32)),
 			PeerAddress: listed.PeerAddress, ClientAddress: listed.ClientAddress, HttpAddress: listed.HttpAddress,
 			Reachable: isReachable, CaughtUp: isReachable && listed.IsReady, IsSelfRegistered: true,
 		})

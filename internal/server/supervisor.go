@@ -55,7 +55,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store(wire.StorageFailedText + ": " + err.Error())
 			if disk.IsFull(err) {
-				if position := s.reclaimSpace(options); !hasStarted && s.config.Role != RoleGateway {
+				if position := s.reclaimSpace(options); !hasStarted && !s.config.startsAsSubscriber() {
 					s.startRelaying(options, position)
 				}
 			}
@@ -93,6 +93,16 @@ func (s *server) runEngine(ctx context.Context, opener *datadir.Opener, options 
 	directory, err := opener.Open(s.config.DataDirectory, options)
 	if err != nil {
 		return err
+	}
+	switch identity := replica.ReadIdentity(directory); {
+	case identity.GetName() != s.config.Name: // The engine reports that.
+	case identity.Successor != nil:
+		if err := directory.Close(); err != nil {
+			return err
+		}
+		return s.leaveReplacedCell(ctx, options, identity.Successor)
+	case replica.AwaitsRestore(identity):
+		return errors.Join(replica.RestoreInPlace(directory, directory.FlushState), directory.Close())
 	}
 	record := continuity.NewFile(s.config.RuntimeDirectory, s.config.DataDirectory, s.logger)
 	current, err := openEngine(ctx, s, directory, record, confirmations)

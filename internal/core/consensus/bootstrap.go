@@ -79,7 +79,7 @@ func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
 	genesis := &peerwire.Genesis{
 		Membership: membership, AncestorIds: n.restored.GetAncestorIds(), ReplacesCell: n.replacesCell(),
 		TimeUnixUs: proposal.TimeUnixUs, FirstLogIndex: max(proposal.FirstLogIndex, 1),
-		StateFormat: n.chooseFirstStateFormat(),
+		StateFormat: n.chooseFirstStateFormat(), Promotion: n.restored.GetPromotion(),
 	}
 	if failure := n.chooseGeneration(genesis, proposal); failure != nil {
 		return failure

@@ -31,6 +31,14 @@ func ListLineageIDs(genesis *peerwire.Genesis) []uint64 {
 	return slices.Concat([]uint64{genesis.CellId}, raftconfig.ListVoterIDs(genesis.Membership), genesis.AncestorIds)
 }
 
+// IsSuccessor reports whether genesis is a later restore of the cell own, or of one of its ancestors.
+func IsSuccessor(genesis, own *peerwire.Genesis) bool {
+	return own != nil && genesis.Generation > own.Generation &&
+		slices.ContainsFunc(genesis.AncestorIds, func(id uint64) bool {
+			return id == own.CellId || slices.Contains(own.AncestorIds, id)
+		})
+}
+
 // Restore describes the cell that a restored state will form.
 type Restore struct {
 	// VoterIDs and LineageIDs are those of the backup file.
@@ -38,11 +46,13 @@ type Restore struct {
 	// MinGeneration and IsCopy are as in generation.Proposal.
 	MinGeneration uint64
 	IsCopy        bool
+	// Promotion is nil unless the state is that of a standby member.
+	Promotion *wire.Promotion
 }
 
 // EncodeConfiguration returns StoredState.Configuration of the restored state.
 func (r Restore) EncodeConfiguration() []byte {
-	configuration := &peerwire.Configuration{MinGeneration: r.MinGeneration, IsCopy: r.IsCopy}
+	configuration := &peerwire.Configuration{MinGeneration: r.MinGeneration, IsCopy: r.IsCopy, Promotion: r.Promotion}
 	if !r.IsCopy {
 		ancestorIDs := appendMissingIDs(slices.Clone(r.VoterIDs), r.LineageIDs)
 		configuration.AncestorIds = ancestorIDs[:min(len(ancestorIDs), maxAncestorCount)]

@@ -181,6 +181,8 @@ func (g *Gateway) submitIfAdministrator(call *router.Call) {
 	switch {
 	case call.Request.GetInitializeCell() != nil:
 		call.Done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, format, "initializing a cell", call.Caller.Principal))
+	case call.Request.GetPromote() != nil:
+		call.Done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, format, "a promotion", call.Caller.Principal))
 	case call.Request.GetConfirmDisk() != nil: // The access rules cannot be read without a primary.
 		call.Done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, format, "confirming a disk", call.Caller.Principal))
 	default:

@@ -22,6 +22,6 @@ func (g *Gateway) takeUnsentDirectory(c *Client) *wire.MemberDirectory {
 	if !g.hasOutdatedDirectory(c) {
 		return nil
 	}
-	c.sentDirectoryChecksum = g.directory.Checksum
+	c.sentDirectoryChecksum = g.directory.GetChecksum()
 	return g.directory.SelectUsable(c.Caller.GetOperator())
 }

@@ -31,7 +31,7 @@ func GetHeartbeatInterval(settings timing.Settings) time.Duration {
 
 // Route is what a parent tells its children about its own way to the primary.
 type Route struct {
-	AcceptsChildren, IsSubscriber bool
+	AcceptsChildren, IsSubscriber, IsFrozen bool
 	// Primary is empty while there is no route.
 	Primary     string
 	Term, Epoch uint64
@@ -183,7 +183,7 @@ type childSummary struct {
 
 func (p *Publisher) summarizeChildren() (summary childSummary) {
 	for _, c := range p.children {
-		if c.isStreaming() {
+		if c.isStreaming() && !c.subscription.IsStandby {
 			summary.count++
 			summary.transferTimeNs = max(summary.transferTimeNs, c.subscription.TransferTimeNs)
 		}
@@ -267,7 +267,7 @@ func (p *Publisher) sendStatus(c *child, announcements Announcements, summary ch
 		status.Primary, status.Term, status.RouteEpoch = p.route.Primary, p.route.Term, p.route.Epoch
 		status.LeaseClockNs, status.StateFormat = int64(announcements.LeaseClock), announcements.StateFormat
 		status.CreditBytes, status.ChildCount = uint32(announcements.CreditBytes), summary.count
-		status.ChildTransferTimeNs = summary.transferTimeNs
+		status.ChildTransferTimeNs, status.IsFrozen = summary.transferTimeNs, p.route.IsFrozen
 		if c.subscription.ConfigurationChecksum != p.log.configurationChecksum {
 			status.Configuration = p.log.configuration
 		}

@@ -39,7 +39,8 @@ func (n *Node) serveChildren() {
 	current.publisher.Flush(
 		logstream.Route{
 			AcceptsChildren: acceptsChildren, IsSubscriber: view.IsSubscriber,
-			Primary: view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
+			IsFrozen: n.isStandby && current.Subscriber.IsFrozen(),
+			Primary:  view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
 		},
 		logstream.Announcements{
 			LeaseClock:  view.LeaseClock,
@@ -50,11 +51,11 @@ func (n *Node) serveChildren() {
 }
 
 // CanSendSnapshot reports whether the state is a current one that satisfies request. A primary leaves that to its
-// backups.
+// backups. A standby member is asked only during a promotion, when no state is current.
 func (n *Node) CanSendSnapshot(request *peerwire.SnapshotRequest) bool {
 	if core := n.Core(); core != nil && core.IsPrimary() && !core.IsSoleVoter() {
 		return false
 	}
-	return n.replica != nil && request.CellId == n.cellID && !n.view.Stale &&
+	return n.replica != nil && request.CellId == n.cellID && (!n.view.Stale || n.isStandby) &&
 		n.machine.Position().Index >= request.MinIndex
 }

@@ -29,7 +29,7 @@ func (n *Node) updateDirectory() {
 		log.SetDirectory(topology.BuildDirectory(d.members, listing))
 	}
 	next := log.Directory()
-	if next == nil || next == d.current {
+	if next == nil || next == d.current || n.isStandby {
 		return
 	}
 	if next.Clients != nil && next.Clients.Checksum != d.current.GetClients().GetChecksum() {

@@ -15,16 +15,26 @@ func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 func (n *Node) routeCall(call *router.Call) {
 	if n.isRestricted { // The voters would refuse it too, but their error does not pass a relay.
 		if failure := trust.CheckAuthority(call.Request, call.Caller); failure != nil {
-			n.internal = append(n.internal, Func(func(*Node) { call.Done(&wire.Response{Error: failure}) }))
+			n.refuseCall(call, failure)
 			return
 		}
 	}
 	switch call.Request.GetOperation().(type) {
-	case *wire.Request_GetStatus, *wire.Request_InitializeCell, *wire.Request_ConfirmDisk, *wire.Request_GetTraffic:
+	case *wire.Request_GetStatus, *wire.Request_InitializeCell, *wire.Request_ConfirmDisk, *wire.Request_GetTraffic,
+		*wire.Request_Promote:
 		n.effects.ExecuteLocally(call)
 	default:
-		n.Submit(call)
+		if administer := call.Request.GetAdminister(); n.isStandby && (administer == nil || !administer.IsReadOnly()) {
+			n.refuseCall(call, wire.NewError(wire.Code_UNAVAILABLE,
+				"%q is a standby member, which serves no clients; use another member", n.name))
+		} else {
+			n.Submit(call)
+		}
 	}
+}
+
+func (n *Node) refuseCall(call *router.Call, failure *wire.Error) {
+	n.internal = append(n.internal, Func(func(*Node) { call.Done(&wire.Response{Error: failure}) }))
 }
 
 func (n routerEffects) ExecuteReads(calls []*router.Call, minIndex uint64) {

@@ -32,7 +32,7 @@ type Effects interface {
 	SetMachine(machine *state.Machine)
 	// Publish reports confirmed events, before any response at their revisions.
 	Publish(publication apply.Publication)
-	// ExecuteLocally answers GetStatus, GetTraffic, InitializeCell or ConfirmDisk outside the round,
+	// ExecuteLocally answers GetStatus, GetTraffic, InitializeCell, ConfirmDisk or Promote outside the round,
 	// and calls call.Done during one.
 	ExecuteLocally(call *router.Call)
 	// AddConditions completes status outside the round, and then passes done to Node.Step.
@@ -62,6 +62,10 @@ type Node struct {
 	lastCellID uint64
 	// minGeneration is the latest generation that this process has known.
 	minGeneration uint64
+	// promotedCell is the latest successor that standby members have formed, or nil.
+	promotedCell *peerwire.Genesis
+	// isStandby says that the latest replica was a standby member.
+	isStandby bool
 	// wasRaftMember says that the latest replica was a voter or a learner.
 	wasRaftMember bool
 	// detachedHeartbeatAt is when a heartbeat last arrived while replica was nil.
@@ -211,7 +215,7 @@ func (n *Node) flushCore() {
 	current.Member.Flush()
 	if cause := current.Member.StopReason(); cause != nil {
 		if replacement, ok := errors.AsType[*subscriber.ReplacementError](cause); ok {
-			n.minGeneration = replacement.Successor.Generation
+			n.setSuccessor(replacement.Successor)
 		}
 		n.Step(Detach{current})
 		current.workers.Stop(cause)

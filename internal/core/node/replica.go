@@ -124,7 +124,10 @@ func (a Attach) applyTo(n *Node) {
 			core.AssumeCaughtUp()
 		}
 	}
-	n.wasRaftMember = n.Core() != nil
+	n.wasRaftMember, n.isStandby = n.Core() != nil, n.Subscriber() != nil && n.Subscriber().IsStandby()
+	if core := n.Subscriber(); core != nil && n.genesis == nil && n.promotedCell != nil {
+		core.ReceiveGenesis("", n.promotedCell) // The configured voters may be gone.
+	}
 	n.effects.SetPeers(a.Replica.initialPeers)
 	n.replaceMachine(a.Machine)
 	n.Advance(n.now)
@@ -139,6 +142,25 @@ func (n *Node) setGenesis(genesis *peerwire.Genesis) {
 		}
 		n.lastCellID, n.minGeneration = n.cellID, max(n.minGeneration, genesis.Generation)
 	}
+}
+
+func (n *Node) setSuccessor(successor *peerwire.Genesis) {
+	n.minGeneration, n.promotedCell = successor.Generation, nil
+	if successor.Promotion != nil {
+		n.promotedCell = successor
+	}
+}
+
+// Replaced reports that Successor has replaced the cell of the detached voter, so that the node leaves that cell.
+type Replaced struct{ Successor *peerwire.Genesis }
+
+func (r Replaced) applyTo(n *Node) {
+	n.setSuccessor(r.Successor)
+	n.setGenesis(nil)
+	n.setView(router.View{Lagging: true, Stale: true})
+	n.effects.SetPeers(nil)
+	n.gateway.SetDirectory(nil)
+	n.directories, n.servingUntil, n.wasRaftMember = directories{}, 0, false
 }
 
 // Detach ends the node's use of Replica and its Workers. Later inputs for Replica are dropped.

@@ -19,6 +19,7 @@ type gatewayStatus struct {
 	name, idleVoter                               string
 	cellID                                        uint64
 	serving, isPrimary, relaying, stale, draining bool
+	isStandby                                     bool
 }
 
 func (n *Node) setView(view router.View) {
@@ -46,13 +47,18 @@ func (n *Node) updateStatus() {
 		n.view.Lagging,
 		n.view.Stale,
 		n.isRetiring,
+		false,
+	}
+	genesis := n.genesis
+	if n.isStandby { // No client takes it for a member of any cell.
+		status, genesis = gatewayStatus{name: n.name, relaying: true, stale: true, isStandby: true}, nil
 	}
 	if status == n.status && n.view.Membership == n.aliasMembership {
 		return
 	}
 	n.aliasMembership = n.view.Membership
 	if aliasIDs := consensus.ListAliasIDs(
-		n.genesis,
+		genesis,
 		n.aliasMembership,
 	); status != n.status ||
 		!slices.Equal(aliasIDs, n.aliasIDs) {
@@ -60,7 +66,8 @@ func (n *Node) updateStatus() {
 		n.gateway.SetStatus(&wire.GatewayStatus{
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,
 			Relaying: status.relaying, Stale: status.stale, Draining: status.draining,
-			IdleVoter: status.idleVoter, AliasIds: aliasIDs, AncestorIds: n.genesis.GetAncestorIds(),
+			IdleVoter: status.idleVoter, AliasIds: aliasIDs, AncestorIds: genesis.GetAncestorIds(),
+			IsStandbyMember: status.isStandby,
 		})
 	}
 }

@@ -35,7 +35,8 @@ func (p *Proposer) ReportConnectionBacklog() {
 // waiting client finds another member, and a gateway that stalls must not delay every takeover.
 func (p *Proposer) checkGatewayBacklog() {
 	backloggedCount := uint64(p.term.loads.total.gateways.BackloggedGatewayCount)
-	if backloggedCount > max(p.position.SubscriberCount/2, 1) && !defect.IsEnabled(defect.IgnoreChildBacklog) {
+	gatewayCount := p.position.SubscriberCount - p.position.StandbyCount
+	if backloggedCount > max(gatewayCount/2, 1) && !defect.IsEnabled(defect.IgnoreChildBacklog) {
 		p.ReportConnectionBacklog()
 	}
 }

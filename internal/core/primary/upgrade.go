@@ -40,6 +40,9 @@ func (p *Proposer) getUpgradeFormat() uint32 {
 	for _, member := range p.node.Membership().GetMembers() {
 		format = min(format, p.getSupportedFormat(member.Name))
 	}
+	if p.position.OldestSubscriber != "" {
+		format = min(format, p.position.SubscriberFormat)
+	}
 	if format <= p.position.Format {
 		return 0
 	}
@@ -71,6 +74,9 @@ func (p *Proposer) AddUpgradeCondition(status *wire.ReplicaStatus) {
 		if p.getSupportedFormat(member.Name) < state.FormatVersion {
 			names = append(names, member.Name)
 		}
+	}
+	if p.position.OldestSubscriber != "" && p.position.SubscriberFormat < state.FormatVersion {
+		names = append(names, p.position.OldestSubscriber)
 	}
 	if len(names) > 0 {
 		status.AddCellCondition(

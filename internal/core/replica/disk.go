@@ -53,6 +53,12 @@ func Open(
 	if err != nil {
 		return nil, nil, err
 	}
+	if identity.Promotion != nil && identity.RaftId == 0 {
+		isNew, identity.RaftId = true, consensus.NewRandomID(options.Random)
+		if err := saveIdentity(disk, identity); err != nil {
+			return nil, nil, err
+		}
+	}
 	trust, err := verifyDisk(disk, log, identity.RaftId, isNew, options)
 	if err != nil {
 		return nil, nil, err
@@ -84,7 +90,7 @@ func Open(
 		stored.ReplacesMember, stored.IsRestored = log.record.ReplacesMember, position.Revision > 0
 		timeUnixUs := uint64(max(options.GetWallTime(getTime()).UnixMicro(), 0))
 		stored.MaxGeneration = max(stored.MaxGeneration, position.InferGeneration(timeUnixUs))
-		stored.StateDigest, err = state.ComputeDigest(disk.Store())
+		stored.StateDigest, err = computeRestoredDigest(disk, identity, position)
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
@@ -138,17 +144,19 @@ func LoadIdentity(disk Disk, initial *peerwire.Identity) (*peerwire.Identity, er
 	case identity.Name != initial.Name:
 		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, initial.Name)
 	case identity.IsSubscriber && !initial.IsSubscriber:
-		return nil, errors.New("the data directory was created with --role gateway: set that, or use an empty one")
+		return nil, errors.New(
+			"the data directory was created with --role gateway or standby: set that, or use an empty one")
 	case initial.IsSubscriber && !identity.IsSubscriber:
-		return nil, errors.New("the data directory was created without --role gateway: omit that, or use an empty one")
+		return nil, errors.New(
+			"the data directory was created without --role gateway or standby: omit that, or use an empty one")
 	}
 	return identity, nil
 }
 
-// IsSubscribingMember reports whether disk belongs to a gateway-only member that has become a subscriber.
-func IsSubscribingMember(disk Disk) bool {
-	identity, _ := decodeIdentity(disk.Identity()) // Open reports the error.
-	return identity.GetMembership() != nil
+// ReadIdentity returns the stored identity. It is empty in a new data directory, and nil if Open would fail on it.
+func ReadIdentity(disk Disk) *peerwire.Identity {
+	identity, _ := decodeIdentity(disk.Identity())
+	return identity
 }
 
 func decodeIdentity(stored []byte) (*peerwire.Identity, error) {

@@ -30,6 +30,9 @@ func DecodeStoredCell(
 	if identity.Name != name {
 		return StoredCell{}, ErrWrongName
 	}
+	if identity.Successor != nil {
+		return StoredCell{}, nil
+	}
 	var configuration peerwire.Configuration
 	if err := configuration.UnmarshalVT(position.Metadata); err != nil {
 		return StoredCell{}, fmt.Errorf("decode the configuration: %w", err)

@@ -65,6 +65,7 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 	} {
 		use.addCondition(status)
 	}
+	m.addStandbyConditions(status)
 	m.addScopedQuotaCondition(status)
 	m.addShardQuotaCondition(status)
 	if h.GrantsResumeAt <= h.LeaseClock { // Until then no shard can have an owner, and the only remedy is to wait.

@@ -197,6 +197,9 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 		m.initialize(body.Initialize)
 	}
 	m.tx.UpgradeFormat(body.StateFormat)
+	if m.tx.Header.Format >= wire.StateFormat6 && body.TimeUnixUs != 0 {
+		m.tx.Header.EntryTimeUnixUs = body.TimeUnixUs
+	}
 	if body.ColdStartFloor != 0 {
 		m.tx.RaiseCounters(body.ColdStartFloor)
 	}
@@ -225,19 +228,29 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 		if batch.Registration != nil {
 			m.registry.Register(batch.Registration)
 		}
-		m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
+		if !m.isSealed() {
+			m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
+		} else if batch.GatewayNonce == gatewayNonce {
+			m.refuseCommands(batch.Commands, output)
+		}
 	}
+	if !m.isSealed() {
+		m.performDueWork(commandCount, body)
+	}
+	m.registry.RemoveExpired()
+	if !m.tx.IsRefusingGrowth() {
+		m.tx.ResetGrowthAllowances()
+	}
+	output.Results, m.releasedResults = append(output.Results, m.releasedResults...), nil
+}
+
+func (m *Machine) performDueWork(commandCount int, body *logwire.Entry) {
 	if !m.tx.HasFormat3() {
 		m.performFormat2Expiries(commandCount)
 	} else {
 		m.performExpiryBatch(commandCount, body)
 	}
 	m.groups.ScanNewShards()
-	m.registry.RemoveExpired()
-	if !m.tx.IsRefusingGrowth() {
-		m.tx.ResetGrowthAllowances()
-	}
-	output.Results, m.releasedResults = append(output.Results, m.releasedResults...), nil
 }
 
 func (m *Machine) applyCommands(commands []*logwire.Command, needsResults bool, output *Output) {
@@ -288,7 +301,8 @@ func (m *Machine) commit() {
 
 func (m *Machine) publishPosition() {
 	committed := &committedState{header: m.tx.Header, position: m.tx.GetPosition()}
-	committed.position.HasDueWork = m.hasDueExpiry()
+	committed.position.HasDueWork = m.hasDueExpiry() && !m.isSealed()
+	committed.position.SubscriberSummary = m.GetSubscribers().SubscriberSummary
 	m.committed.Store(committed)
 }
 

@@ -51,6 +51,9 @@ func (m *Machine) read(r *wire.Request, caller *logwire.Caller, holdsMutex bool)
 		if err != nil {
 			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica cannot read its state: %v", err)
 		}
+		if m.isSealed() {
+			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", sealedText)
+		}
 		// The response may hold data that was written after the permission was removed.
 		if caller == nil || m.acl.GetCurrent() == acl {
 			return response

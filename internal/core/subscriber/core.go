@@ -51,8 +51,10 @@ type Options struct {
 	PeerAddress, ClientAddress, HTTPAddress string
 	// Voters maps names to peer addresses, until a parent has sent the membership.
 	Voters map[string]string
-	// IsMember says that the process has no --role gateway. It requires replica.IsSubscribingMember.
+	// IsMember says that the process has no --role gateway. It requires Identity.membership.
 	IsMember bool
+	// IsStandby says that the subscriber serves no client and has no child.
+	IsStandby bool
 	// IsRestricted says that the process has a gateway certificate. Only then does it use others that have one.
 	IsRestricted bool
 	Timing       timing.Settings
@@ -76,6 +78,7 @@ type Core struct {
 
 	members      members
 	own          ownMember
+	standby      standby
 	registration registration
 	parents      topology.Selector
 	parent       topology.Parent
@@ -102,8 +105,13 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 	switch status := message.ParentStatus; {
 	case c.stopReason != nil:
 	case status.GetSubscriberNonce() == c.stream.nonce && status.Genesis != nil:
-		c.receiveGenesis(peer, status.Genesis)
+		c.ReceiveGenesis(peer, status.Genesis)
 	case message.CellId != c.identity.Genesis.GetCellId():
+		if c.options.IsStandby && message.CellId != 0 && message.FromId != 0 {
+			c.sendSubscription(peer) // A cell counts this process as a voter. The answer says which.
+		}
+	case status.GetSubscriberNonce() == c.stream.nonce && c.IsFrozen():
+		c.receiveFrozenStatus(peer, status)
 	case status.GetSubscriberNonce() == c.stream.nonce:
 		c.receiveStatus(peer, status)
 	case message.Status.GetMembership() != nil:
@@ -135,8 +143,11 @@ func (c *Core) SetDamage(cause error) {
 
 // Flush runs due timers and emits all pending effects.
 func (c *Core) Flush() {
-	if c.stopReason == nil {
+	if c.stopReason == nil && c.IsFrozen() {
+		c.selectSource()
+	} else if c.stopReason == nil {
 		c.selectParent()
+		c.maybeBecomeVoter()
 	}
 	if c.stopReason == nil {
 		c.maybeLoadSnapshot()

@@ -49,9 +49,11 @@ func Open(
 		stream: stream{nonce: nonce, id: nonce},
 		log:    logstream.NewLog(disk.Log(), last, effects.ReadLog),
 	}
+	c.standby.heardPrimaryAt, c.standby.currentAt = c.now, c.now
 	c.resetState(position)
 	c.receiveConfiguration(&peerwire.StreamConfiguration{Index: position.Index, Encoded: position.Metadata}, 0)
 	c.followMembership(nil)
+	c.updateCandidates()
 	return c, machine, c.stopReason
 }
 

@@ -2,7 +2,6 @@ package subscriber
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
@@ -26,25 +25,20 @@ type ReplacementError struct {
 
 func (e *ReplacementError) Unwrap() error { return e.error }
 
-// receiveGenesis takes the cell of a candidate, which differs from this subscriber's.
-func (c *Core) receiveGenesis(peer string, genesis *peerwire.Genesis) {
+// ReceiveGenesis takes the cell of a candidate, or the successor that a promoted cell announces.
+func (c *Core) ReceiveGenesis(peer string, genesis *peerwire.Genesis) {
 	switch own := c.identity.Genesis; {
+	case genesis.CellId == own.GetCellId(), c.IsFrozen() && genesis.CellId != c.identity.Promotion.CellId:
 	case own == nil && genesis.Generation >= c.minGeneration:
 		identity := &peerwire.Identity{Name: c.identity.Name, IsSubscriber: true, Genesis: genesis}
+		identity.Promotion = c.identity.Promotion
 		c.stop(&consensus.AdoptionError{Identity: identity})
-	case own != nil && isSuccessor(genesis, own):
+	case consensus.IsSuccessor(genesis, own):
 		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",
 			consensus.ErrLogConflict, peer, genesis.Generation, own.Generation), genesis})
 	default:
 		c.foreignCell = foreignCell{peer, genesis.Generation, c.now}
 	}
-}
-
-// isSuccessor reports whether genesis is a later restore of the cell own, or of one of its ancestors.
-func isSuccessor(genesis, own *peerwire.Genesis) bool {
-	return genesis.Generation > own.Generation && slices.ContainsFunc(genesis.AncestorIds, func(id uint64) bool {
-		return id == own.CellId || slices.Contains(own.AncestorIds, id)
-	})
 }
 
 // foreignCell is the latest candidate that belongs to a cell which the subscriber does not join.
@@ -57,15 +51,17 @@ type foreignCell struct {
 // describeMissingParent explains why no candidate is usable. cause applies unless one belongs to another cell.
 func (c *Core) describeMissingParent(cause string) string {
 	if other := c.foreignCell; other.peer != "" && c.now-other.heardAt < time.Second {
-		return fmt.Sprintf("%s belongs to another cell, of generation %d: correct --peers, or restart this gateway "+
+		return fmt.Sprintf("%s belongs to another cell, of generation %d: correct --peers, or restart this member "+
 			"with an empty data directory to join that cell", other.peer, other.generation)
 	}
 	return cause
 }
 
 // isParentServing reports whether the parent's history is the cell's. One without a primary may itself have lost
-// entries, so a difference from it proves nothing.
-func (c *Core) isParentServing() bool { return c.parent.Status.GetPrimary() != "" }
+// entries, so a difference from it proves nothing. The source of a frozen member has the history of the next cell.
+func (c *Core) isParentServing() bool {
+	return c.parent.Status.GetPrimary() != "" || c.IsFrozen() && c.parent.Name != ""
+}
 
 // checkHistory compares the log with the entries that the parent names. The cold starts are among them, because the
 // parent may have truncated the other differing entries.

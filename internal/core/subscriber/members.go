@@ -55,7 +55,16 @@ func (c *Core) receiveConfiguration(configuration *peerwire.StreamConfiguration,
 // updateCandidates keeps the configured voters among the candidates, because all of the known ones may have been
 // replaced while this subscriber was away.
 func (c *Core) updateCandidates() {
+	if c.IsFrozen() {
+		addressByName := c.identity.Promotion.MapAddresses()
+		delete(addressByName, c.options.Name)
+		c.effects.SetPeers(addressByName)
+		return
+	}
 	addressByName := maps.Clone(c.options.Voters)
+	if c.getMembership() == nil { // The configured voters can be those of the replaced cell.
+		maps.Copy(addressByName, c.identity.Genesis.GetPromotion().MapAddresses())
+	}
 	for _, listed := range c.log.Directory().GetSubscribers() {
 		delete(addressByName, listed.Name) // An operator can list gateways among the peers.
 	}

@@ -46,7 +46,7 @@ func (c *Core) maybeLoadSnapshot() {
 	if !load.isActive || load.isFetching || c.now < load.nextAttemptAt {
 		return
 	}
-	sources := topology.ListSnapshotSources(c.describeSelf(), c.members.all)
+	sources := c.listSnapshotSources()
 	source := sources[load.attemptCount%len(sources)].Name
 	load.isFetching = true
 	load.attemptCount++
@@ -54,10 +54,17 @@ func (c *Core) maybeLoadSnapshot() {
 	c.effects.FetchSnapshot(source, request)
 }
 
+func (c *Core) listSnapshotSources() []topology.Member {
+	if c.IsFrozen() {
+		return []topology.Member{{Name: c.parent.Name}}
+	}
+	return topology.ListSnapshotSources(c.describeSelf(), c.members.all)
+}
+
 // FailSnapshot reports that the source of Effects.FetchSnapshot has refused, or that the transfer has failed.
 func (c *Core) FailSnapshot() {
 	c.load.isFetching = false
-	if c.load.attemptCount%len(topology.ListSnapshotSources(c.describeSelf(), c.members.all)) == 0 {
+	if c.load.attemptCount%len(c.listSnapshotSources()) == 0 {
 		c.load.nextAttemptAt = c.now + snapshotRetryDelay
 	}
 }

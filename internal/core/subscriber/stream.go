@@ -37,6 +37,9 @@ func (s *stream) restart() { s.id, s.nextSubscriptionAt = s.id+1, 0 }
 // SetLoad reports the clients of this subscriber's children, and the number of its own connections. The subscriber
 // counts as one more, so that it has a weight without clients.
 func (c *Core) SetLoad(load logstream.Load, ownConnectionCount uint32) {
+	if c.options.IsStandby {
+		return
+	}
 	load.ConnectionCount += ownConnectionCount + 1
 	if c.isLate() {
 		load.LateConnectionCount += ownConnectionCount + 1
@@ -62,6 +65,12 @@ func (c *Core) selectParent() {
 
 func (c *Core) receiveStatus(peer string, status *peerwire.ParentStatus) {
 	isLatest := c.parents.RecordStatus(peer, status, c.now)
+	if isLatest && status.Primary != "" {
+		c.standby.heardPrimaryAt = c.now
+	}
+	if peer == c.parent.Name && status.SubscriptionSentAtNs != 0 {
+		c.standby.roundTrip = c.now - time.Duration(status.SubscriptionSentAtNs)
+	}
 	switch {
 	case !isLatest || !status.AcceptsChildren:
 	case peer == c.parent.Name:
@@ -136,10 +145,28 @@ func (c *Core) FinishWrite(writes []LogWrite) {
 	}
 }
 
+// visitContacts passes the members that get a subscription. While the cell seems lost these include its standby
+// members, which answer with the successor once they are promoted.
+func (c *Core) visitContacts(visit func(name string)) {
+	if c.IsFrozen() {
+		c.visitPromotedPeers(visit)
+		return
+	}
+	c.parents.VisitContacts(visit)
+	if c.now-c.standby.heardPrimaryAt < successorSearchDelay {
+		return
+	}
+	for _, listed := range c.log.Directory().GetSubscribers() {
+		if listed.IsStandby && listed.Name != c.options.Name {
+			visit(listed.Name)
+		}
+	}
+}
+
 func (c *Core) sendSubscriptions() {
 	s := &c.stream
 	isDue := c.now >= s.nextSubscriptionAt
-	c.parents.VisitContacts(func(name string) { isDue = isDue || !slices.Contains(s.contacts, name) })
+	c.visitContacts(func(name string) { isDue = isDue || !slices.Contains(s.contacts, name) })
 	if !isDue {
 		hasLagChanged := (s.load.GetMeanApplyLag() - s.reportedApplyLag).Abs() >= minReportedLagChange
 		isUrgent := s.unacknowledgedBytes >= logstream.AcknowledgementBytes || hasLagChanged
@@ -149,7 +176,7 @@ func (c *Core) sendSubscriptions() {
 		return
 	}
 	s.nextSubscriptionAt, s.contacts = c.now+logstream.SubscriptionInterval, s.contacts[:0]
-	c.parents.VisitContacts(func(name string) {
+	c.visitContacts(func(name string) {
 		s.contacts = append(s.contacts, name)
 		c.sendSubscription(name)
 	})
@@ -166,8 +193,8 @@ func (c *Core) sendSubscription(name string) {
 	_, configurationChecksum := c.log.Configuration()
 	subscription := &peerwire.Subscription{
 		Nonce: s.nonce, Sequence: s.sequence, SentAtNs: int64(c.now), ConfigurationChecksum: configurationChecksum,
-		DirectoryChecksum: c.log.Directory().GetChecksum(),
-		Generation:        c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
+		DirectoryChecksum: c.log.Directory().GetChecksum(), IsStandby: c.options.IsStandby,
+		Generation: c.identity.Genesis.GetGeneration(), IsMember: c.options.IsMember && !c.isExcluded(),
 	}
 	if name == c.parent.Name {
 		s.unacknowledgedBytes, s.reportedApplyLag = 0, s.load.GetMeanApplyLag()

@@ -21,12 +21,19 @@ func (c *Core) isLate() bool {
 }
 
 func (c *Core) measureLag() {
-	if c.parent.Name == "" || c.load.isActive {
+	if c.parent.Name == "" || c.load.isActive || c.IsFrozen() {
 		return
 	}
 	heartbeatInterval := logstream.GetHeartbeatInterval(c.options.Timing)
-	c.lag.Measure(c.now, c.applied.ConfirmedIndex(), c.parent.Status.Confirmed.GetIndex(), heartbeatInterval)
+	index := c.applied.ConfirmedIndex()
+	if c.options.IsStandby {
+		index = min(index, c.log.StoredIndex())
+	}
+	c.lag.Measure(c.now, index, c.parent.Status.Confirmed.GetIndex(), heartbeatInterval)
 	c.hasCaughtUp = c.hasCaughtUp || !c.lag.IsLagging()
+	if c.hasCaughtUp {
+		c.standby.currentAt = c.standby.heardPrimaryAt - c.standby.roundTrip/2 - c.lag.GetLag()
+	}
 }
 
 func (c *Core) isStale() bool {
@@ -36,7 +43,7 @@ func (c *Core) isStale() bool {
 func (c *Core) updateView() {
 	view := router.View{IsSubscriber: true, Stale: c.isStale(), StateFormat: c.applied.Position().Format}
 	view.Lagging = view.Stale || c.lag.IsLagging()
-	isSilent := c.parent.IsSilent && !defect.IsEnabled(defect.KeepStatusOfSilentParent)
+	isSilent := c.parent.IsSilent && !defect.IsEnabled(defect.KeepStatusOfSilentParent) || c.IsFrozen()
 	if status := c.parent.Status; status != nil && !isSilent && !c.isExcluded() && c.stopReason == nil {
 		view.Primary, view.Term, view.CreditBytes = status.Primary, status.Term, int(status.CreditBytes)
 		view.LeaseClock, view.StateFormat = time.Duration(status.LeaseClockNs), status.StateFormat
@@ -50,7 +57,7 @@ func (c *Core) updateView() {
 
 // HasVoterAsParent reports whether the subscriber may have children. The two levels exclude a lasting cycle.
 func (c *Core) HasVoterAsParent() bool {
-	return c.parent.Name != "" && !c.parent.Status.IsSubscriber
+	return c.parent.Name != "" && !c.parent.Status.IsSubscriber && !c.options.IsStandby
 }
 
 // IsCaughtUp reports whether the state is a current one of the cell.
@@ -73,9 +80,12 @@ func (c *Core) Status() *wire.ReplicaStatus {
 			Voter: member.VoterId != 0 && member.LearnerId == 0,
 		})
 	}
-	if status.CellId == 0 {
+	switch {
+	case c.options.IsStandby:
+		c.addStandbyStatus(status)
+	case status.CellId == 0:
 		status.Role = wire.RoleUninitialized
-	} else if c.load.isActive {
+	case c.load.isActive:
 		status.Role = wire.RoleRecovering
 	}
 	status.Problem = c.describeProblem()
@@ -91,16 +101,18 @@ func (c *Core) describeProblem() string {
 		return c.own.exclusion
 	case namesake != nil && !namesake.IsSubscriber:
 		return "a member of the cell has this --name: choose another, or run `lockcell member remove`"
+	case c.IsFrozen():
+		return "its promotion is unfinished: repeat `lockcell promote`, or restart it with an empty data directory"
 	case c.identity.Genesis == nil:
 		return c.describeMissingParent("no voter of a cell has answered")
 	case c.parent.Name == "" || c.parent.IsSilent:
 		return c.describeMissingParent("no primary: no voter or relay that is current answers")
 	case c.load.isActive:
-		return "the gateway is loading a snapshot"
+		return "the member is loading a snapshot"
 	case c.view.Primary == "":
 		return "the parent " + c.parent.Name + " has no primary"
 	case c.view.Lagging:
-		return "the gateway's state lags behind that of its parent " + c.parent.Name
+		return "the member's state lags behind that of its parent " + c.parent.Name
 	default:
 		return ""
 	}

@@ -26,6 +26,15 @@ func BuildDirectory(members *wire.MemberDirectory, listing *registry.Listing) *p
 		if member == nil && s.IsMember || member != nil && !member.GatewayOnly {
 			continue
 		}
+		if s.IsStandby {
+			directory.Subscribers = append(directory.Subscribers, &logwire.Registration{
+				Name: s.Name, Zone: s.Zone, IsStandby: true,
+				PeerAddress: s.PeerAddress, ClientAddress: s.ClientAddress, HttpAddress: s.HttpAddress,
+			})
+			clients.StandbyAddresses = append(clients.StandbyAddresses, s.ClientAddress)
+			clients.StandbyHttpAddresses = append(clients.StandbyHttpAddresses, s.HttpAddress)
+			continue
+		}
 		// The registration supersedes the addresses that a gateway-only member has advertised as a learner.
 		clients.Members = slices.DeleteFunc(clients.Members, func(m *wire.MemberAddresses) bool { return m == member })
 		directory.Subscribers = append(directory.Subscribers, &logwire.Registration{

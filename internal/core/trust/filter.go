@@ -87,6 +87,7 @@ func (f Filter) filterBatch(batch *logwire.CommandBatch, isRelayed bool) *logwir
 	registration := &logwire.Registration{}
 	if batch.Registration != nil && registration.UnmarshalVTUnsafe(batch.Registration) == nil {
 		registration.IsRestricted, registration.IsMember = true, false
+		registration.IsStandby, registration.SealsCell, registration.IsRemoval = false, false, false
 		permitted.Registration = wire.AppendMessage(nil, registration)
 	}
 	return permitted

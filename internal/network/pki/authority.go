@@ -99,6 +99,10 @@ func (r CertificateRequest) buildTemplate() (*x509.Certificate, error) {
 		BasicConstraintsValid: true,
 	}
 	switch r.Role {
+	case RoleStandby:
+		units := &template.Subject.OrganizationalUnit
+		*units = append(*units, RoleReplica.organizationalUnit())
+		fallthrough
 	case RoleReplica, RoleGateway:
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	case RoleClient, RoleOperator:
@@ -106,7 +110,7 @@ func (r CertificateRequest) buildTemplate() (*x509.Certificate, error) {
 			return nil, fmt.Errorf("role %s cannot have hosts; only a replica or a gateway serves clients", r.Role)
 		}
 	default:
-		return nil, fmt.Errorf("unknown role %q; expected replica, gateway, client or operator", r.Role)
+		return nil, fmt.Errorf("unknown role %q; expected replica, gateway, standby, client or operator", r.Role)
 	}
 	for _, host := range r.Hosts {
 		switch address := net.ParseIP(host); {

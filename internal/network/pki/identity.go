@@ -22,13 +22,23 @@ type Role string
 const (
 	RoleReplica  Role = "replica"  // takes part in consensus, serves clients and has every permission
 	RoleGateway  Role = "gateway"  // subscribes to the log under any name, and serves clients
+	RoleStandby  Role = "standby"  // is a replica's with a second unit, because a promotion makes its holder a voter
 	RoleOperator Role = "operator" // has every permission
 	RoleClient   Role = "client"   // has the permissions that ACLs grant to its name
 )
 
 func (r Role) organizationalUnit() string { return "lockcell-" + string(r) }
 
-// GetRole returns the role that certificate claims. It verifies nothing.
+// DescribeRole is GetRole, but tells RoleStandby from RoleReplica.
+func DescribeRole(certificate *x509.Certificate) Role {
+	role := GetRole(certificate)
+	if role == RoleReplica && slices.Contains(certificate.Subject.OrganizationalUnit, RoleStandby.organizationalUnit()) {
+		return RoleStandby
+	}
+	return role
+}
+
+// GetRole returns the role whose authority certificate claims. It verifies nothing.
 func GetRole(certificate *x509.Certificate) Role {
 	for _, role := range []Role{RoleReplica, RoleOperator, RoleGateway} {
 		if slices.Contains(certificate.Subject.OrganizationalUnit, role.organizationalUnit()) {
@@ -59,7 +69,7 @@ func IdentifyClient(state tls.ConnectionState) (principal string, isOperator boo
 }
 
 // ServesClients reports whether a certificate with the role is that of a member, and can have hosts.
-func (r Role) ServesClients() bool { return r == RoleReplica || r == RoleGateway }
+func (r Role) ServesClients() bool { return r == RoleReplica || r == RoleGateway || r == RoleStandby }
 
 func validateName(name string) error {
 	if name == "" || name == "*" || len(name) > wire.MaxNameBytes ||

@@ -43,6 +43,8 @@ func DescribeChange(request *wire.Request) *Change {
 		return newChange("initialize_cell", "floor", formatNumber(operation.InitializeCell.GetFloor()))
 	case *wire.Request_ConfirmDisk:
 		return newChange("confirm_disk", "accept_data_loss", operation.ConfirmDisk.GetAcceptDataLoss())
+	case *wire.Request_Promote:
+		return newChange("promote", "step", strings.ToLower(operation.Promote.GetStep().String()))
 	case *wire.Request_SaveBackup:
 		return newChange("save_backup")
 	case *wire.Request_Administer:

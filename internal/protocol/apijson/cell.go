@@ -8,7 +8,7 @@ type Member struct {
 	PeerAddress string `json:"peer_address"`
 	Voter       bool   `json:"voter"`
 	GatewayOnly bool   `json:"gateway_only"`
-	// Role is "voter", "learner" or "gateway".
+	// Role is "voter", "learner", "gateway" or "standby".
 	Role string `json:"role"`
 	Zone string `json:"zone,omitempty"`
 	*Subscription
@@ -23,7 +23,10 @@ type Member struct {
 	*MemberProgress
 }
 
-// Subscription is what a gateway that subscribes to the log has last reported.
+// IsStandby reports whether m is a standby member.
+func (m Member) IsStandby() bool { return m.Role == wire.RoleStandby }
+
+// Subscription is what a member that subscribes to the log has last reported.
 type Subscription struct {
 	Parent string `json:"parent"`
 	LagMs  uint32 `json:"lag_ms"`
@@ -67,6 +70,8 @@ type ReplicaStatus struct {
 	Version       string            `json:"version"`
 	Members       []Member          `json:"members"`
 	Conditions    []HealthCondition `json:"conditions"`
+	// LagMs is set on a standby member.
+	LagMs *uint64 `json:"lag_ms,omitempty"`
 }
 
 // NewReplicaStatus converts the response to GetStatus, InitializeCell or Administer.
@@ -90,6 +95,9 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 			return newMember(member, status.GetRole() == wire.RolePrimary)
 		}),
 	}
+	if standby := status.GetStandby(); standby != nil {
+		converted.LagMs = &standby.LagMs
+	}
 	if status.GetCellId() != 0 {
 		converted.CellID = formatHex(status.GetCellId())
 	}
@@ -100,10 +108,13 @@ func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
 	converted.ClientAddress, converted.HTTPAddress = member.GetClientAddress(), member.GetHttpAddress()
 	converted.Role, converted.Zone = "learner", member.GetZone()
-	if member.GetVoter() {
+	switch {
+	case member.GetVoter():
 		converted.Role = "voter"
-	} else if member.GetGatewayOnly() {
+	case member.GetGatewayOnly():
 		converted.Role = "gateway"
+	case member.GetIsStandby():
+		converted.Role = wire.RoleStandby
 	}
 	if member.GetParent() != "" {
 		converted.Subscription = &Subscription{member.GetParent(), member.GetLagMs(), member.GetIsSelfRegistered()}

@@ -12,6 +12,9 @@ type Discovery struct {
 	// Ready says that the replica serves from its own state and is not stopping.
 	Ready   bool              `json:"ready"`
 	Members []MemberAddresses `json:"members"`
+	// IsStandby says that the replica is a standby member, and StandbyAddresses has the HTTP addresses of all.
+	IsStandby        bool     `json:"standby,omitempty"`
+	StandbyAddresses []string `json:"standby_addresses,omitempty"`
 }
 
 // MemberAddresses holds the addresses that a member has advertised.
@@ -27,8 +30,9 @@ type MemberAddresses struct {
 func NewDiscovery(hello *wire.ServerHello) Discovery {
 	status := hello.GetStatus()
 	converted := Discovery{
-		Name:  status.GetName(),
-		Ready: status.GetServing() && !status.GetRelaying() && !status.GetDraining(),
+		Name: status.GetName(), IsStandby: status.GetIsStandbyMember(),
+		StandbyAddresses: hello.GetMemberDirectory().GetStandbyHttpAddresses(),
+		Ready:            status.GetServing() && !status.GetRelaying() && !status.GetDraining(),
 		Members: convertAll(hello.GetMemberDirectory().GetMembers(), func(member *wire.MemberAddresses) MemberAddresses {
 			return MemberAddresses{member.Name, member.ClientAddress, member.HttpAddress, member.GatewayOnly, member.Zone}
 		}),

@@ -36,12 +36,20 @@ type Condition struct {
 	Replica string `json:"replica,omitempty"`
 }
 
+// Standby is a standby member with its lag.
+type Standby struct {
+	Name  string `json:"name"`
+	LagMs uint32 `json:"lag_ms"`
+}
+
 // Report is the health of a cell. A warning leaves the cell healthy, and a problem does not.
 type Report struct {
 	State   string `json:"state"`
 	Primary string `json:"primary"`
 	// Generation is that of the most current replica. It is nil if no replica of a cell has answered.
 	Generation *uint64 `json:"generation,omitempty"`
+	// Standbys are the standby members that the most current replica lists.
+	Standbys []Standby `json:"standbys,omitempty"`
 	// NextStep is the first problem, or else the first warning.
 	NextStep string `json:"next_step,omitempty"`
 	// Problems starts with the one that an operator should solve first.
@@ -73,6 +81,10 @@ func (r *Report) addProblem(rank problemRank, format string, arguments ...any) {
 	r.NextStep = r.Problems[0]
 }
 
+func (r *Report) addWarning(description string) {
+	r.Warnings, r.NextStep = append(r.Warnings, description), cmp.Or(r.NextStep, description)
+}
+
 // DiagnoseCell derives the health of a cell from the answers of its endpoints. primary may be nil, and need not be among them.
 func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 	if primary != nil && findAnswer(GetAnswers(endpoints), primary.Name) == nil {
@@ -86,6 +98,11 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 	}
 	if current != nil && current.Ready {
 		report.Primary = current.Primary
+		for _, member := range current.Members {
+			if member.IsStandby() && member.Subscription != nil {
+				report.Standbys = append(report.Standbys, Standby{member.Name, member.LagMs})
+			}
+		}
 	} else {
 		report.State = StateUnavailable
 		report.addProblem(rankOutage, "%s", explainOutage(current, endpoints))
@@ -97,6 +114,8 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 				Name: "connection_limit_reached", Severity: wire.ConditionSeverity_REFUSING.Name(),
 				Message: "it refused the connection of this query; raise --max-connections and the descriptor limit, or add gateway-only members",
 			}})
+		case endpoint.ReplicaStatus == nil && current != nil && isStandbyAddress(current, endpoint.Endpoint):
+			report.addWarning(fmt.Sprintf("the standby member at %s does not answer: %s", endpoint.Endpoint, endpoint.Error))
 		case endpoint.ReplicaStatus == nil:
 			report.addProblem(rankSymptom, "endpoint %s does not answer: %s", endpoint.Endpoint, endpoint.Error)
 		case endpoint.CellID != "" && endpoint.CellID != current.CellID:
@@ -122,6 +141,8 @@ func (r *Report) addReplica(replica, current *apijson.ReplicaStatus) {
 	describesProblem := func(condition apijson.HealthCondition) bool { return condition.Message == replica.Problem }
 	isMember := slices.ContainsFunc(current.Members, func(member apijson.Member) bool { return member.Name == replica.Name })
 	switch {
+	case replica.Role == wire.RoleStandby && !replica.Ready && current.Ready: // It costs the cell nothing.
+		r.addWarning(fmt.Sprintf("standby member %s is not ready: %s", replica.Name, replica.Problem))
 	case replica.Ready || current.CellID == "" || slices.ContainsFunc(replica.Conditions, describesProblem):
 	case replica.Role == wire.RoleUninitialized && !isMember:
 		r.addProblem(rankAbsentMember, "replica %s is no member of the cell; run 'lockcell member add %[1]s PEER_ADDRESS', or stop it",
@@ -149,8 +170,7 @@ func (r *Report) addCondition(condition Condition) {
 	description := subject + ": " + condition.Message
 	switch {
 	case condition.Severity == wire.ConditionSeverity_WARNING.Name():
-		r.Warnings = append(r.Warnings, description)
-		r.NextStep = cmp.Or(r.NextStep, description)
+		r.addWarning(description)
 	case condition.Name == "grants_suspended":
 		r.addProblem(rankSymptom, "%s", description)
 	default:
@@ -180,6 +200,12 @@ func (r *Report) addMemberProblems(members []apijson.Member, answers []Endpoint)
 	}
 }
 
+func isStandbyAddress(current *apijson.ReplicaStatus, address string) bool {
+	return slices.ContainsFunc(current.Members, func(member apijson.Member) bool {
+		return member.IsStandby() && member.ClientAddress == address
+	})
+}
+
 // findAnswer returns the status of the replica called name, or nil.
 func findAnswer(answers []Endpoint, name string) *apijson.ReplicaStatus {
 	for _, answer := range answers {
@@ -204,6 +230,7 @@ func FindMostCurrent(answers []Endpoint) *apijson.ReplicaStatus {
 		return cmp.Or(
 			compareBools(a.Ready, b.Ready),
 			compareBools(a.CellID != "", b.CellID != ""),
+			compareBools(a.Role != wire.RoleStandby, b.Role != wire.RoleStandby),
 			cmp.Compare(a.Term, b.Term),
 			compareBools(a.Role == wire.RolePrimary, b.Role == wire.RolePrimary),
 			cmp.Compare(a.AppliedIndex, b.AppliedIndex),

@@ -69,6 +69,10 @@ func explainMissingMajority(current *apijson.ReplicaStatus, answers []Endpoint) 
 		return fmt.Sprintf("no majority: %d of %d voters have lost their data (%s); start them on their old disks if those still exist, "+
 			"or else run 'lockcell backup extract' on each other voter, and 'lockcell backup restore' with those files on all",
 			len(emptyNames), voterCount, strings.Join(emptyNames, ", "))
+	case slices.ContainsFunc(current.Members, apijson.Member.IsStandby):
+		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; "+
+			"start or reconnect %s, or replace the cell by its standby members with 'lockcell promote'",
+			presentCount, voterCount, majority, strings.Join(absentNames, ", "))
 	default:
 		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; start or reconnect %s",
 			presentCount, voterCount, majority, strings.Join(absentNames, ", "))

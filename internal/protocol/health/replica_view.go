@@ -53,7 +53,7 @@ func getProgressState(member apijson.Member) string {
 		return memberUnknown
 	case !member.Reachable:
 		return memberUnreachable
-	case !member.CaughtUp || !member.Voter && !member.GatewayOnly:
+	case !member.CaughtUp || !member.Voter && !member.GatewayOnly && !member.IsStandby():
 		return memberCatchingUp
 	default:
 		return memberCaughtUp

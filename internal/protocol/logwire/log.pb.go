@@ -394,13 +394,19 @@ type Registration struct {
 	IsMember bool `protobuf:"varint,10,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
 	// The subscriber has a gateway certificate.
 	IsRestricted bool `protobuf:"varint,11,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	// The subscriber is a standby member. Its registration does not expire, and no gateway can replace it.
+	IsStandby bool `protobuf:"varint,12,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	// The remaining fields are not part of a TreeDirectory.
 	Parent string `protobuf:"bytes,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	// How long the subscriber took to apply what its parent had confirmed.
 	LagMs                uint32 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	SupportedStateFormat uint32 `protobuf:"varint,9,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The standby member seals the cell, which then executes no request until this registration is removed.
+	SealsCell bool `protobuf:"varint,13,opt,name=seals_cell,json=sealsCell,proto3" json:"seals_cell,omitempty"`
+	// Removes the standby member called name.
+	IsRemoval     bool `protobuf:"varint,14,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -489,6 +495,13 @@ func (x *Registration) GetIsRestricted() bool {
 	return false
 }
 
+func (x *Registration) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 func (x *Registration) GetParent() string {
 	if x != nil {
 		return x.Parent
@@ -508,6 +521,20 @@ func (x *Registration) GetSupportedStateFormat() uint32 {
 		return x.SupportedStateFormat
 	}
 	return 0
+}
+
+func (x *Registration) GetSealsCell() bool {
+	if x != nil {
+		return x.SealsCell
+	}
+	return false
+}
+
+func (x *Registration) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
 }
 
 type Command struct {
@@ -661,7 +688,7 @@ const file_log_proto_rawDesc = "" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
-	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xe5\x02\n" +
+	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xc2\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -671,10 +698,16 @@ const file_log_proto_rawDesc = "" +
 	"\bis_ready\x18\x06 \x01(\bR\aisReady\x12\x1b\n" +
 	"\tis_member\x18\n" +
 	" \x01(\bR\bisMember\x12#\n" +
-	"\ris_restricted\x18\v \x01(\bR\fisRestricted\x12\x16\n" +
+	"\ris_restricted\x18\v \x01(\bR\fisRestricted\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\f \x01(\bR\tisStandby\x12\x16\n" +
 	"\x06parent\x18\a \x01(\tR\x06parent\x12\x15\n" +
 	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\x124\n" +
-	"\x16supported_state_format\x18\t \x01(\rR\x14supportedStateFormat\"|\n" +
+	"\x16supported_state_format\x18\t \x01(\rR\x14supportedStateFormat\x12\x1d\n" +
+	"\n" +
+	"seals_cell\x18\r \x01(\bR\tsealsCell\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x0e \x01(\bR\tisRemoval\"|\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12+\n" +
 	"\x06caller\x18\x02 \x01(\v2\x13.lockcell.v1.CallerR\x06caller\x12.\n" +

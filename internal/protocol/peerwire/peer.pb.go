@@ -175,6 +175,8 @@ type PeerMessage struct {
 	IsForChild bool `protobuf:"varint,94,opt,name=is_for_child,json=isForChild,proto3" json:"is_for_child,omitempty"`
 	// The first message of a stream that a subscriber has dialed.
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,95,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	// The only message of a stream from the primary of a promoted cell to a voter of the replaced one.
+	Successor *Genesis `protobuf:"bytes,96,opt,name=successor,proto3" json:"successor,omitempty"`
 	// From the primary to a member that is a subscriber, and back.
 	MemberProbe  *MemberProbe  `protobuf:"bytes,110,opt,name=member_probe,json=memberProbe,proto3" json:"member_probe,omitempty"`
 	MemberReport *MemberReport `protobuf:"bytes,111,opt,name=member_report,json=memberReport,proto3" json:"member_report,omitempty"`
@@ -393,6 +395,13 @@ func (x *PeerMessage) GetIsForChild() bool {
 func (x *PeerMessage) GetSnapshotRequest() *SnapshotRequest {
 	if x != nil {
 		return x.SnapshotRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSuccessor() *Genesis {
+	if x != nil {
+		return x.Successor
 	}
 	return nil
 }
@@ -742,8 +751,10 @@ type Subscription struct {
 	IsMember   bool   `protobuf:"varint,21,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
 	// The receiver has moved generation here, because the subscriber has a gateway certificate.
 	UnverifiedGeneration uint64 `protobuf:"varint,22,opt,name=unverified_generation,json=unverifiedGeneration,proto3" json:"unverified_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The subscriber is a standby member, so it does not count as a child in the choice of other subscribers.
+	IsStandby     bool `protobuf:"varint,23,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -888,6 +899,13 @@ func (x *Subscription) GetUnverifiedGeneration() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 // ParentStatus is a parent's heartbeat.
 type ParentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -900,6 +918,8 @@ type ParentStatus struct {
 	// The sender is a current voter, or a current gateway whose parent is a voter.
 	AcceptsChildren bool `protobuf:"varint,4,opt,name=accepts_children,json=acceptsChildren,proto3" json:"accepts_children,omitempty"`
 	IsSubscriber    bool `protobuf:"varint,16,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
+	// The sender is a frozen standby member, and confirmed is its own applied state.
+	IsFrozen bool `protobuf:"varint,20,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
 	// The number of subscribers that take their entries from the sender.
 	ChildCount uint32 `protobuf:"varint,18,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
 	// The longest of their Subscription.transfer_time_ns.
@@ -995,6 +1015,13 @@ func (x *ParentStatus) GetAcceptsChildren() bool {
 func (x *ParentStatus) GetIsSubscriber() bool {
 	if x != nil {
 		return x.IsSubscriber
+	}
+	return false
+}
+
+func (x *ParentStatus) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
 	}
 	return false
 }
@@ -3498,6 +3525,8 @@ type Configuration struct {
 	// The options of that restore: a lower bound of Genesis.generation, and whether the new cell replaces no other.
 	MinGeneration uint64 `protobuf:"varint,11,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	IsCopy        bool   `protobuf:"varint,12,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// Genesis.promotion, for the same time.
+	Promotion     *wire.Promotion `protobuf:"bytes,13,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3581,6 +3610,13 @@ func (x *Configuration) GetIsCopy() bool {
 	return false
 }
 
+func (x *Configuration) GetPromotion() *wire.Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // Genesis is the record that forms a cell.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3597,7 +3633,9 @@ type Genesis struct {
 	// GatewayStatus.ancestor_ids, those of the latest cell first.
 	AncestorIds []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	// As in Initialize.
-	Generation    uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set if standby members have formed the cell.
+	Promotion     *wire.Promotion `protobuf:"bytes,12,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3695,6 +3733,13 @@ func (x *Genesis) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Genesis) GetPromotion() *wire.Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // Identity is stored once in each data directory.
 type Identity struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3706,7 +3751,11 @@ type Identity struct {
 	// The data directory belongs to a subscriber. Its log holds no votes, and raft_id is unused.
 	IsSubscriber bool `protobuf:"varint,5,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// Set if this membership, and not --role, has made the process a subscriber.
-	Membership    *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Set on a standby member from the step FREEZE until it belongs to the new cell.
+	Promotion *wire.Promotion `protobuf:"bytes,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// The cell that has replaced that of this voter, which never serves again.
+	Successor     *Genesis `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3779,6 +3828,20 @@ func (x *Identity) GetIsSubscriber() bool {
 func (x *Identity) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *Identity) GetPromotion() *wire.Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
+func (x *Identity) GetSuccessor() *Genesis {
+	if x != nil {
+		return x.Successor
 	}
 	return nil
 }
@@ -3858,7 +3921,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\x82\r\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xb6\r\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
@@ -3891,7 +3954,8 @@ const file_peer_proto_rawDesc = "" +
 	"\blog_page\x18] \x01(\v2\x14.lockcell.v1.LogPageR\alogPage\x12 \n" +
 	"\fis_for_child\x18^ \x01(\bR\n" +
 	"isForChild\x12G\n" +
-	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\x12;\n" +
+	"\x10snapshot_request\x18_ \x01(\v2\x1c.lockcell.v1.SnapshotRequestR\x0fsnapshotRequest\x122\n" +
+	"\tsuccessor\x18` \x01(\v2\x14.lockcell.v1.GenesisR\tsuccessor\x12;\n" +
 	"\fmember_probe\x18n \x01(\v2\x18.lockcell.v1.MemberProbeR\vmemberProbe\x12>\n" +
 	"\rmember_report\x18o \x01(\v2\x19.lockcell.v1.MemberReportR\fmemberReport\x12<\n" +
 	"\fdelay_report\x18\x82\x01 \x01(\v2\x18.lockcell.v1.DelayReportR\vdelayReport\x12<\n" +
@@ -3914,7 +3978,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eprevious_token\x18\x04 \x01(\x04R\rpreviousToken\x12\x1d\n" +
 	"\n" +
-	"last_token\x18\x05 \x01(\x04R\tlastToken\"\x89\x05\n" +
+	"last_token\x18\x05 \x01(\x04R\tlastToken\"\xa8\x05\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3935,14 +3999,17 @@ const file_peer_proto_rawDesc = "" +
 	"generation\x18\x14 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tis_member\x18\x15 \x01(\bR\bisMember\x123\n" +
-	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\"\xb0\x06\n" +
+	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x17 \x01(\bR\tisStandby\"\xcd\x06\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x125\n" +
 	"\x17subscription_sent_at_ns\x18\x11 \x01(\x03R\x14subscriptionSentAtNs\x12)\n" +
 	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12#\n" +
-	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1f\n" +
+	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1b\n" +
+	"\tis_frozen\x18\x14 \x01(\bR\bisFrozen\x12\x1f\n" +
 	"\vchild_count\x18\x12 \x01(\rR\n" +
 	"childCount\x123\n" +
 	"\x16child_transfer_time_ns\x18\x13 \x01(\x03R\x13childTransferTimeNs\x12\x1f\n" +
@@ -4190,7 +4257,7 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xcf\x02\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x85\x03\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
@@ -4202,7 +4269,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\x06R\vancestorIds\x12%\n" +
 	"\x0emin_generation\x18\v \x01(\x04R\rminGeneration\x12\x17\n" +
-	"\ais_copy\x18\f \x01(\bR\x06isCopy\"\xc6\x02\n" +
+	"\ais_copy\x18\f \x01(\bR\x06isCopy\x124\n" +
+	"\tpromotion\x18\r \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\xfc\x02\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
@@ -4218,7 +4286,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\x06R\vancestorIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
-	"generation\"\xf7\x01\n" +
+	"generation\x124\n" +
+	"\tpromotion\x18\f \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\xe1\x02\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
@@ -4227,7 +4296,9 @@ const file_peer_proto_rawDesc = "" +
 	"\ris_subscriber\x18\x05 \x01(\bR\fisSubscriber\x127\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
-	"membership\"\x82\x01\n" +
+	"membership\x124\n" +
+	"\tpromotion\x18\a \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\x122\n" +
+	"\tsuccessor\x18\b \x01(\v2\x14.lockcell.v1.GenesisR\tsuccessor\"\x82\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -4309,6 +4380,7 @@ var file_peer_proto_goTypes = []any{
 	(*wire.Traffic)(nil),         // 44: lockcell.v1.Traffic
 	(*wire.MemberAddresses)(nil), // 45: lockcell.v1.MemberAddresses
 	(*wire.Response)(nil),        // 46: lockcell.v1.Response
+	(*wire.Promotion)(nil),       // 47: lockcell.v1.Promotion
 }
 var file_peer_proto_depIdxs = []int32{
 	16, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
@@ -4330,52 +4402,57 @@ var file_peer_proto_depIdxs = []int32{
 	9,  // 16: lockcell.v1.PeerMessage.parent_status:type_name -> lockcell.v1.ParentStatus
 	13, // 17: lockcell.v1.PeerMessage.log_page:type_name -> lockcell.v1.LogPage
 	15, // 18: lockcell.v1.PeerMessage.snapshot_request:type_name -> lockcell.v1.SnapshotRequest
-	5,  // 19: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
-	6,  // 20: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
-	3,  // 21: lockcell.v1.PeerMessage.delay_report:type_name -> lockcell.v1.DelayReport
-	4,  // 22: lockcell.v1.PeerMessage.delay_median:type_name -> lockcell.v1.DelayMedian
-	11, // 23: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
-	12, // 24: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
-	36, // 25: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
-	10, // 26: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
-	40, // 27: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
-	41, // 28: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
-	19, // 29: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
-	14, // 30: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
-	20, // 31: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 32: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	17, // 33: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	19, // 34: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	18, // 35: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
-	19, // 36: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	25, // 37: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	42, // 38: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	25, // 39: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	42, // 40: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 41: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 42: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	31, // 43: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	34, // 44: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	18, // 45: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
-	36, // 46: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	43, // 47: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	44, // 48: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	45, // 49: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	46, // 50: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	19, // 51: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	33, // 52: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	34, // 53: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	18, // 54: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	31, // 55: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	34, // 56: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	36, // 57: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	38, // 58: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	34, // 59: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	36, // 19: lockcell.v1.PeerMessage.successor:type_name -> lockcell.v1.Genesis
+	5,  // 20: lockcell.v1.PeerMessage.member_probe:type_name -> lockcell.v1.MemberProbe
+	6,  // 21: lockcell.v1.PeerMessage.member_report:type_name -> lockcell.v1.MemberReport
+	3,  // 22: lockcell.v1.PeerMessage.delay_report:type_name -> lockcell.v1.DelayReport
+	4,  // 23: lockcell.v1.PeerMessage.delay_median:type_name -> lockcell.v1.DelayMedian
+	11, // 24: lockcell.v1.ParentStatus.confirmed:type_name -> lockcell.v1.ConfirmedState
+	12, // 25: lockcell.v1.ParentStatus.configuration:type_name -> lockcell.v1.StreamConfiguration
+	36, // 26: lockcell.v1.ParentStatus.genesis:type_name -> lockcell.v1.Genesis
+	10, // 27: lockcell.v1.ParentStatus.directory:type_name -> lockcell.v1.TreeDirectory
+	40, // 28: lockcell.v1.TreeDirectory.clients:type_name -> lockcell.v1.MemberDirectory
+	41, // 29: lockcell.v1.TreeDirectory.subscribers:type_name -> lockcell.v1.Registration
+	19, // 30: lockcell.v1.LogPage.previous:type_name -> lockcell.v1.LogPosition
+	14, // 31: lockcell.v1.LogPage.entries:type_name -> lockcell.v1.StreamEntry
+	20, // 32: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 33: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	17, // 34: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	19, // 35: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	18, // 36: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	19, // 37: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	25, // 38: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	42, // 39: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	25, // 40: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	42, // 41: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 42: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 43: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	31, // 44: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	34, // 45: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	18, // 46: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	36, // 47: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	43, // 48: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	44, // 49: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	45, // 50: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	46, // 51: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	19, // 52: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	33, // 53: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	34, // 54: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	18, // 55: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	31, // 56: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	47, // 57: lockcell.v1.Configuration.promotion:type_name -> lockcell.v1.Promotion
+	34, // 58: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	47, // 59: lockcell.v1.Genesis.promotion:type_name -> lockcell.v1.Promotion
+	36, // 60: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	38, // 61: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	34, // 62: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	47, // 63: lockcell.v1.Identity.promotion:type_name -> lockcell.v1.Promotion
+	36, // 64: lockcell.v1.Identity.successor:type_name -> lockcell.v1.Genesis
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

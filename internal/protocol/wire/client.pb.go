@@ -746,6 +746,61 @@ func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{91, 0}
 }
 
+type Promote_Step int32
+
+const (
+	Promote_STEP_UNSPECIFIED Promote_Step = 0
+	// Asks the running cell to execute no further request. Only a planned move has this step.
+	Promote_SEAL Promote_Step = 1
+	// The member durably stops following its cell, and takes the remaining entries from the other promoted members.
+	Promote_FREEZE Promote_Step = 2
+	// The member turns its state into the restored state of a voter. InitializeCell then forms the cell.
+	Promote_RESTORE Promote_Step = 3
+)
+
+// Enum value maps for Promote_Step.
+var (
+	Promote_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "SEAL",
+		2: "FREEZE",
+		3: "RESTORE",
+	}
+	Promote_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"SEAL":             1,
+		"FREEZE":           2,
+		"RESTORE":          3,
+	}
+)
+
+func (x Promote_Step) Enum() *Promote_Step {
+	p := new(Promote_Step)
+	*p = x
+	return p
+}
+
+func (x Promote_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Promote_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[11].Descriptor()
+}
+
+func (Promote_Step) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[11]
+}
+
+func (x Promote_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Promote_Step.Descriptor instead.
+func (Promote_Step) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{112, 0}
+}
+
 type Administer_Action int32
 
 const (
@@ -788,11 +843,11 @@ func (x Administer_Action) String() string {
 }
 
 func (Administer_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[11].Descriptor()
+	return file_client_proto_enumTypes[12].Descriptor()
 }
 
 func (Administer_Action) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[11]
+	return &file_client_proto_enumTypes[12]
 }
 
 func (x Administer_Action) Number() protoreflect.EnumNumber {
@@ -801,7 +856,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{112, 0}
+	return file_client_proto_rawDescGZIP(), []int{116, 0}
 }
 
 type ClientHello struct {
@@ -944,9 +999,13 @@ type MemberDirectory struct {
 	MembershipVersion uint64             `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	Members           []*MemberAddresses `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Differs between directories with different content.
-	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checksum uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The client and HTTP addresses of the standby members. A client dials them only if it was configured with them, and only
+	// while no member serves.
+	StandbyAddresses     []string `protobuf:"bytes,4,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
+	StandbyHttpAddresses []string `protobuf:"bytes,5,rep,name=standby_http_addresses,json=standbyHttpAddresses,proto3" json:"standby_http_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberDirectory) Reset() {
@@ -998,6 +1057,20 @@ func (x *MemberDirectory) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *MemberDirectory) GetStandbyAddresses() []string {
+	if x != nil {
+		return x.StandbyAddresses
+	}
+	return nil
+}
+
+func (x *MemberDirectory) GetStandbyHttpAddresses() []string {
+	if x != nil {
+		return x.StandbyHttpAddresses
+	}
+	return nil
 }
 
 type MemberAddresses struct {
@@ -1188,9 +1261,11 @@ type GatewayStatus struct {
 	IdleVoter string `protobuf:"bytes,10,opt,name=idle_voter,json=idleVoter,proto3" json:"idle_voter,omitempty"`
 	// The gateway is much slower than its peers, and asks this connection's client to prefer another one that is near.
 	// The connection remains a good standby.
-	Shedding      bool `protobuf:"varint,11,opt,name=shedding,proto3" json:"shedding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shedding bool `protobuf:"varint,11,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	// The member is a standby member. Until its promotion it does not serve, and reports cell_id 0.
+	IsStandbyMember bool `protobuf:"varint,20,opt,name=is_standby_member,json=isStandbyMember,proto3" json:"is_standby_member,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayStatus) Reset() {
@@ -1300,6 +1375,13 @@ func (x *GatewayStatus) GetShedding() bool {
 	return false
 }
 
+func (x *GatewayStatus) GetIsStandbyMember() bool {
+	if x != nil {
+		return x.IsStandbyMember
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, not 0, unique among the connection's outstanding requests.
@@ -1370,6 +1452,7 @@ type Request struct {
 	//	*Request_SaveBackup
 	//	*Request_ConfirmDisk
 	//	*Request_GetTraffic
+	//	*Request_Promote
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1922,6 +2005,15 @@ func (x *Request) GetGetTraffic() *GetTraffic {
 	return nil
 }
 
+func (x *Request) GetPromote() *Promote {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Promote); ok {
+			return x.Promote
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -2139,6 +2231,10 @@ type Request_GetTraffic struct {
 	GetTraffic *GetTraffic `protobuf:"bytes,66,opt,name=get_traffic,json=getTraffic,proto3,oneof"`
 }
 
+type Request_Promote struct {
+	Promote *Promote `protobuf:"bytes,54,opt,name=promote,proto3,oneof"`
+}
+
 func (*Request_Transaction) isRequest_Operation() {}
 
 func (*Request_Acquire) isRequest_Operation() {}
@@ -2242,6 +2338,8 @@ func (*Request_SaveBackup) isRequest_Operation() {}
 func (*Request_ConfirmDisk) isRequest_Operation() {}
 
 func (*Request_GetTraffic) isRequest_Operation() {}
+
+func (*Request_Promote) isRequest_Operation() {}
 
 // RequestId identifies a mutation across retries. It has exactly one of three forms.
 type RequestId struct {
@@ -9854,6 +9952,324 @@ func (x *ConfirmDisk) GetAcceptDataLoss() bool {
 	return false
 }
 
+// Promote is one step of `lockcell promote` on one standby member. Each step can be repeated.
+type Promote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          Promote_Step           `protobuf:"varint,1,opt,name=step,proto3,enum=lockcell.v1.Promote_Step" json:"step,omitempty"`
+	Promotion     *Promotion             `protobuf:"bytes,2,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promote) Reset() {
+	*x = Promote{}
+	mi := &file_client_proto_msgTypes[112]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promote) ProtoMessage() {}
+
+func (x *Promote) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[112]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promote.ProtoReflect.Descriptor instead.
+func (*Promote) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{112}
+}
+
+func (x *Promote) GetStep() Promote_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Promote_STEP_UNSPECIFIED
+}
+
+func (x *Promote) GetPromotion() *Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
+// Promotion describes the replacement of a cell by its standby members.
+type Promotion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the replaced cell.
+	CellId uint64 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// The voters of the new cell, in order of name.
+	Members []*PeerAddress `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The remaining fields are set from the step RESTORE on. The first four describe the last entry of the replaced cell
+	// that the new cell has.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	StateChecksum uint64 `protobuf:"fixed64,4,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	TimeUnixUs    int64  `protobuf:"varint,6,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	// The replaced cell was sealed, so no write is lost.
+	IsPlanned      bool           `protobuf:"varint,7,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
+	ReplacedVoters []*PeerAddress `protobuf:"bytes,8,rep,name=replaced_voters,json=replacedVoters,proto3" json:"replaced_voters,omitempty"`
+	// As the options of a restore.
+	MinGeneration uint64 `protobuf:"varint,9,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	GrantDelayMs  uint32 `protobuf:"varint,10,opt,name=grant_delay_ms,json=grantDelayMs,proto3" json:"grant_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_client_proto_msgTypes[113]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[113]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{113}
+}
+
+func (x *Promotion) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *Promotion) GetMembers() []*PeerAddress {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Promotion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Promotion) GetStateChecksum() uint64 {
+	if x != nil {
+		return x.StateChecksum
+	}
+	return 0
+}
+
+func (x *Promotion) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Promotion) GetTimeUnixUs() int64 {
+	if x != nil {
+		return x.TimeUnixUs
+	}
+	return 0
+}
+
+func (x *Promotion) GetIsPlanned() bool {
+	if x != nil {
+		return x.IsPlanned
+	}
+	return false
+}
+
+func (x *Promotion) GetReplacedVoters() []*PeerAddress {
+	if x != nil {
+		return x.ReplacedVoters
+	}
+	return nil
+}
+
+func (x *Promotion) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *Promotion) GetGrantDelayMs() uint32 {
+	if x != nil {
+		return x.GrantDelayMs
+	}
+	return 0
+}
+
+type PeerAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerAddress) Reset() {
+	*x = PeerAddress{}
+	mi := &file_client_proto_msgTypes[114]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerAddress) ProtoMessage() {}
+
+func (x *PeerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[114]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
+func (*PeerAddress) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{114}
+}
+
+func (x *PeerAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// StandbyStatus is what a standby member reports about itself.
+type StandbyStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PeerAddress string                 `protobuf:"bytes,1,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// The age of the newest state that the member has stored and verified, at least.
+	LagMs uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The time since the member last heard of a serving primary, or since its start.
+	PrimarySilenceMs uint64 `protobuf:"varint,3,opt,name=primary_silence_ms,json=primarySilenceMs,proto3" json:"primary_silence_ms,omitempty"`
+	// The applied state is that of a sealed cell.
+	IsSealed bool `protobuf:"varint,4,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// The member is frozen, and has applied and synced every entry that it has received.
+	IsSettled bool `protobuf:"varint,5,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// The primary's clock in the last applied entry.
+	AppliedTimeUnixUs int64 `protobuf:"varint,6,opt,name=applied_time_unix_us,json=appliedTimeUnixUs,proto3" json:"applied_time_unix_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StandbyStatus) Reset() {
+	*x = StandbyStatus{}
+	mi := &file_client_proto_msgTypes[115]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyStatus) ProtoMessage() {}
+
+func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[115]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
+func (*StandbyStatus) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{115}
+}
+
+func (x *StandbyStatus) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *StandbyStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetPrimarySilenceMs() uint64 {
+	if x != nil {
+		return x.PrimarySilenceMs
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetAppliedTimeUnixUs() int64 {
+	if x != nil {
+		return x.AppliedTimeUnixUs
+	}
+	return 0
+}
+
 type Administer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Action      Administer_Action      `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.Administer_Action" json:"action,omitempty"`
@@ -9870,7 +10286,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[112]
+	mi := &file_client_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9882,7 +10298,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[112]
+	mi := &file_client_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9895,7 +10311,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{112}
+	return file_client_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -9946,7 +10362,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[113]
+	mi := &file_client_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9958,7 +10374,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[113]
+	mi := &file_client_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9971,7 +10387,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{113}
+	return file_client_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -10012,7 +10428,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[114]
+	mi := &file_client_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10024,7 +10440,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[114]
+	mi := &file_client_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10037,7 +10453,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{114}
+	return file_client_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -10110,7 +10526,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[115]
+	mi := &file_client_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10122,7 +10538,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[115]
+	mi := &file_client_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10135,7 +10551,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{115}
+	return file_client_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -10189,7 +10605,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[116]
+	mi := &file_client_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10201,7 +10617,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[116]
+	mi := &file_client_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10214,7 +10630,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{116}
+	return file_client_proto_rawDescGZIP(), []int{120}
 }
 
 type BackupChunk struct {
@@ -10228,7 +10644,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[117]
+	mi := &file_client_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10240,7 +10656,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[117]
+	mi := &file_client_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10253,7 +10669,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{117}
+	return file_client_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -10280,7 +10696,7 @@ func (x *BackupChunk) GetEstimatedTotalBytes() uint64 {
 type ReplicaStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role         string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // primary, backup, gateway-only, recovering or uninitialized
+	Role         string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // primary, backup, gateway-only, standby, replaced, recovering or uninitialized
 	Primary      string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Term         uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -10303,14 +10719,18 @@ type ReplicaStatus struct {
 	// The member runs with --role gateway.
 	IsSubscriber bool `protobuf:"varint,90,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// That of the replica's state. A restore raises it. It is 0 in releases before state format 6.
-	Generation    uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set on a standby member.
+	Standby *StandbyStatus `protobuf:"bytes,31,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The promotion that the member takes part in, or that has formed its cell.
+	Promotion     *Promotion `protobuf:"bytes,32,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[118]
+	mi := &file_client_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10322,7 +10742,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[118]
+	mi := &file_client_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10335,7 +10755,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{118}
+	return file_client_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -10464,6 +10884,20 @@ func (x *ReplicaStatus) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetStandby() *StandbyStatus {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetPromotion() *Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // HealthCondition is a state in which a ready replica refuses requests, or which needs an operator.
 type HealthCondition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -10479,7 +10913,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[119]
+	mi := &file_client_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10491,7 +10925,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[119]
+	mi := &file_client_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10504,7 +10938,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{119}
+	return file_client_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -10556,6 +10990,8 @@ type MemberStatus struct {
 	LagMs  uint32 `protobuf:"varint,92,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The gateway is not in the membership, and joins and leaves without an operator. Any member sets reachable for it.
 	IsSelfRegistered bool `protobuf:"varint,93,opt,name=is_self_registered,json=isSelfRegistered,proto3" json:"is_self_registered,omitempty"`
+	// The subscriber is a standby member. Its lag_ms keeps growing while it is unreachable.
+	IsStandby bool `protobuf:"varint,94,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -10566,7 +11002,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[120]
+	mi := &file_client_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10578,7 +11014,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[120]
+	mi := &file_client_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10591,7 +11027,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{120}
+	return file_client_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -10685,6 +11121,13 @@ func (x *MemberStatus) GetIsSelfRegistered() bool {
 	return false
 }
 
+func (x *MemberStatus) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 func (x *MemberStatus) GetReachable() bool {
 	if x != nil {
 		return x.Reachable
@@ -10720,7 +11163,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[121]
+	mi := &file_client_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10732,7 +11175,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[121]
+	mi := &file_client_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10745,7 +11188,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{121}
+	return file_client_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -10793,7 +11236,7 @@ type AdministrativeChange_Argument struct {
 
 func (x *AdministrativeChange_Argument) Reset() {
 	*x = AdministrativeChange_Argument{}
-	mi := &file_client_proto_msgTypes[122]
+	mi := &file_client_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10805,7 +11248,7 @@ func (x *AdministrativeChange_Argument) String() string {
 func (*AdministrativeChange_Argument) ProtoMessage() {}
 
 func (x *AdministrativeChange_Argument) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[122]
+	mi := &file_client_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10848,11 +11291,13 @@ const file_client_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
 	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12%\n" +
 	"\x0ereports_timing\x18\x12 \x01(\bR\rreportsTiming\x12G\n" +
-	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\"\x94\x01\n" +
+	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\"\xf7\x01\n" +
 	"\x0fMemberDirectory\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.lockcell.v1.MemberAddressesR\amembers\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xcb\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12+\n" +
+	"\x11standby_addresses\x18\x04 \x03(\tR\x10standbyAddresses\x124\n" +
+	"\x16standby_http_addresses\x18\x05 \x03(\tR\x14standbyHttpAddresses\"\xcb\x01\n" +
 	"\x0fMemberAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -10865,7 +11310,7 @@ const file_client_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
 	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\x12*\n" +
-	"\x11has_write_backlog\x18\x04 \x01(\bR\x0fhasWriteBacklog\"\xbe\x02\n" +
+	"\x11has_write_backlog\x18\x04 \x01(\bR\x0fhasWriteBacklog\"\xea\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -10880,7 +11325,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"idle_voter\x18\n" +
 	" \x01(\tR\tidleVoter\x12\x1a\n" +
-	"\bshedding\x18\v \x01(\bR\bshedding\"\xf7\x1b\n" +
+	"\bshedding\x18\v \x01(\bR\bshedding\x12*\n" +
+	"\x11is_standby_member\x18\x14 \x01(\bR\x0fisStandbyMember\"\xa9\x1c\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -10955,7 +11401,8 @@ const file_client_proto_rawDesc = "" +
 	"saveBackup\x12=\n" +
 	"\fconfirm_disk\x185 \x01(\v2\x18.lockcell.v1.ConfirmDiskH\x00R\vconfirmDisk\x12:\n" +
 	"\vget_traffic\x18B \x01(\v2\x17.lockcell.v1.GetTrafficH\x00R\n" +
-	"getTrafficB\v\n" +
+	"getTraffic\x120\n" +
+	"\apromote\x186 \x01(\v2\x14.lockcell.v1.PromoteH\x00R\apromoteB\v\n" +
 	"\toperation\"\xcc\x01\n" +
 	"\tRequestId\x12\x1d\n" +
 	"\n" +
@@ -11675,7 +12122,41 @@ const file_client_proto_rawDesc = "" +
 	"\x0eInitializeCell\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\"7\n" +
 	"\vConfirmDisk\x12(\n" +
-	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"\xab\x02\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"\xaf\x01\n" +
+	"\aPromote\x12-\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x19.lockcell.v1.Promote.StepR\x04step\x124\n" +
+	"\tpromotion\x18\x02 \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"?\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04SEAL\x10\x01\x12\n" +
+	"\n" +
+	"\x06FREEZE\x10\x02\x12\v\n" +
+	"\aRESTORE\x10\x03\"\x82\x03\n" +
+	"\tPromotion\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x122\n" +
+	"\amembers\x18\x02 \x03(\v2\x18.lockcell.v1.PeerAddressR\amembers\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12%\n" +
+	"\x0estate_checksum\x18\x04 \x01(\x06R\rstateChecksum\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12 \n" +
+	"\ftime_unix_us\x18\x06 \x01(\x03R\n" +
+	"timeUnixUs\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18\a \x01(\bR\tisPlanned\x12A\n" +
+	"\x0freplaced_voters\x18\b \x03(\v2\x18.lockcell.v1.PeerAddressR\x0ereplacedVoters\x12%\n" +
+	"\x0emin_generation\x18\t \x01(\x04R\rminGeneration\x12$\n" +
+	"\x0egrant_delay_ms\x18\n" +
+	" \x01(\rR\fgrantDelayMs\";\n" +
+	"\vPeerAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe4\x01\n" +
+	"\rStandbyStatus\x12!\n" +
+	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12,\n" +
+	"\x12primary_silence_ms\x18\x03 \x01(\x04R\x10primarySilenceMs\x12\x1b\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x05 \x01(\bR\tisSettled\x12/\n" +
+	"\x14applied_time_unix_us\x18\x06 \x01(\x03R\x11appliedTimeUnixUs\"\xab\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +
@@ -11723,7 +12204,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xe7\x04\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xd3\x05\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -11747,12 +12228,14 @@ const file_client_proto_rawDesc = "" +
 	"\ris_subscriber\x18Z \x01(\bR\fisSubscriber\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x1e \x01(\x04R\n" +
-	"generation\"\x98\x01\n" +
+	"generation\x124\n" +
+	"\astandby\x18\x1f \x01(\v2\x1a.lockcell.v1.StandbyStatusR\astandby\x124\n" +
+	"\tpromotion\x18  \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\x98\x01\n" +
 	"\x0fHealthCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xf6\x03\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\x95\x04\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
@@ -11766,7 +12249,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04zone\x18Z \x01(\tR\x04zone\x12\x16\n" +
 	"\x06parent\x18[ \x01(\tR\x06parent\x12\x15\n" +
 	"\x06lag_ms\x18\\ \x01(\rR\x05lagMs\x12,\n" +
-	"\x12is_self_registered\x18] \x01(\bR\x10isSelfRegistered\x12\x1c\n" +
+	"\x12is_self_registered\x18] \x01(\bR\x10isSelfRegistered\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18^ \x01(\bR\tisStandby\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +
@@ -11819,8 +12304,8 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                             // 0: lockcell.v1.Code
 	(LockMode)(0),                         // 1: lockcell.v1.LockMode
@@ -11833,307 +12318,319 @@ var file_client_proto_goTypes = []any{
 	(ShardAssignment_Action)(0),           // 8: lockcell.v1.ShardAssignment.Action
 	(ListShards_Filter)(0),                // 9: lockcell.v1.ListShards.Filter
 	(ShardOwner_State)(0),                 // 10: lockcell.v1.ShardOwner.State
-	(Administer_Action)(0),                // 11: lockcell.v1.Administer.Action
-	(*ClientHello)(nil),                   // 12: lockcell.v1.ClientHello
-	(*ServerHello)(nil),                   // 13: lockcell.v1.ServerHello
-	(*MemberDirectory)(nil),               // 14: lockcell.v1.MemberDirectory
-	(*MemberAddresses)(nil),               // 15: lockcell.v1.MemberAddresses
-	(*Credit)(nil),                        // 16: lockcell.v1.Credit
-	(*GatewayStatus)(nil),                 // 17: lockcell.v1.GatewayStatus
-	(*Request)(nil),                       // 18: lockcell.v1.Request
-	(*RequestId)(nil),                     // 19: lockcell.v1.RequestId
-	(*Response)(nil),                      // 20: lockcell.v1.Response
-	(*Timing)(nil),                        // 21: lockcell.v1.Timing
-	(*Error)(nil),                         // 22: lockcell.v1.Error
-	(*Transaction)(nil),                   // 23: lockcell.v1.Transaction
-	(*Condition)(nil),                     // 24: lockcell.v1.Condition
-	(*FileGuard)(nil),                     // 25: lockcell.v1.FileGuard
-	(*FileOperation)(nil),                 // 26: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),             // 27: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),                      // 28: lockcell.v1.FileInfo
-	(*GetFile)(nil),                       // 29: lockcell.v1.GetFile
-	(*File)(nil),                          // 30: lockcell.v1.File
-	(*GetFiles)(nil),                      // 31: lockcell.v1.GetFiles
-	(*FileList)(nil),                      // 32: lockcell.v1.FileList
-	(*FileEntry)(nil),                     // 33: lockcell.v1.FileEntry
-	(*ReadTree)(nil),                      // 34: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),                    // 35: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),                    // 36: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),                 // 37: lockcell.v1.ListDirectory
-	(*Directory)(nil),                     // 38: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),                // 39: lockcell.v1.DirectoryEntry
-	(*Point)(nil),                         // 40: lockcell.v1.Point
-	(*ListVersions)(nil),                  // 41: lockcell.v1.ListVersions
-	(*VersionList)(nil),                   // 42: lockcell.v1.VersionList
-	(*FileVersion)(nil),                   // 43: lockcell.v1.FileVersion
-	(*ListChanges)(nil),                   // 44: lockcell.v1.ListChanges
-	(*ChangeList)(nil),                    // 45: lockcell.v1.ChangeList
-	(*FileChange)(nil),                    // 46: lockcell.v1.FileChange
-	(*SetHistoryRetention)(nil),           // 47: lockcell.v1.SetHistoryRetention
-	(*PurgeHistory)(nil),                  // 48: lockcell.v1.PurgeHistory
-	(*ListHistoryRetentions)(nil),         // 49: lockcell.v1.ListHistoryRetentions
-	(*HistoryRetentionList)(nil),          // 50: lockcell.v1.HistoryRetentionList
-	(*HistoryRetention)(nil),              // 51: lockcell.v1.HistoryRetention
-	(*ListAdministrativeChanges)(nil),     // 52: lockcell.v1.ListAdministrativeChanges
-	(*AdministrativeChangeList)(nil),      // 53: lockcell.v1.AdministrativeChangeList
-	(*AdministrativeChange)(nil),          // 54: lockcell.v1.AdministrativeChange
-	(*CreateSession)(nil),                 // 55: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),                 // 56: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),                   // 57: lockcell.v1.RenewResult
-	(*CloseSession)(nil),                  // 58: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),                 // 59: lockcell.v1.RevokeSession
-	(*GetSession)(nil),                    // 60: lockcell.v1.GetSession
-	(*ListSessions)(nil),                  // 61: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),                   // 62: lockcell.v1.SessionInfo
-	(*SessionList)(nil),                   // 63: lockcell.v1.SessionList
-	(*Acquire)(nil),                       // 64: lockcell.v1.Acquire
-	(*AcquireAttempt)(nil),                // 65: lockcell.v1.AcquireAttempt
-	(*AcquireResult)(nil),                 // 66: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),                      // 67: lockcell.v1.WaitLock
-	(*Release)(nil),                       // 68: lockcell.v1.Release
-	(*CancelAcquire)(nil),                 // 69: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),                       // 70: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),                // 71: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),                      // 72: lockcell.v1.LockInfo
-	(*LockClaim)(nil),                     // 73: lockcell.v1.LockClaim
-	(*ListLocks)(nil),                     // 74: lockcell.v1.ListLocks
-	(*LockList)(nil),                      // 75: lockcell.v1.LockList
-	(*GetLockHistory)(nil),                // 76: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),                   // 77: lockcell.v1.LockHistory
-	(*Watch)(nil),                         // 78: lockcell.v1.Watch
-	(*WatchBatch)(nil),                    // 79: lockcell.v1.WatchBatch
-	(*Event)(nil),                         // 80: lockcell.v1.Event
-	(*GroupSettings)(nil),                 // 81: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),                   // 82: lockcell.v1.ChangeGroup
-	(*ShardCost)(nil),                     // 83: lockcell.v1.ShardCost
-	(*JoinGroup)(nil),                     // 84: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),                    // 85: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),                 // 86: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),                    // 87: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil),            // 88: lockcell.v1.ReportShardFailure
-	(*ReportPreparations)(nil),            // 89: lockcell.v1.ReportPreparations
-	(*ShardPreparation)(nil),              // 90: lockcell.v1.ShardPreparation
-	(*AssignShards)(nil),                  // 91: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),               // 92: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),                    // 93: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),                    // 94: lockcell.v1.ListGroups
-	(*GroupList)(nil),                     // 95: lockcell.v1.GroupList
-	(*GroupInfo)(nil),                     // 96: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),                      // 97: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),                   // 98: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),                      // 99: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),                    // 100: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),                    // 101: lockcell.v1.ListShards
-	(*ShardList)(nil),                     // 102: lockcell.v1.ShardList
-	(*ShardOwner)(nil),                    // 103: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),               // 104: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),                  // 105: lockcell.v1.WorkerShards
-	(*Ping)(nil),                          // 106: lockcell.v1.Ping
-	(*CancelCall)(nil),                    // 107: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),                 // 108: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),                       // 109: lockcell.v1.AclRule
-	(*SetAcl)(nil),                        // 110: lockcell.v1.SetAcl
-	(*ListAcls)(nil),                      // 111: lockcell.v1.ListAcls
-	(*AclList)(nil),                       // 112: lockcell.v1.AclList
-	(*Limits)(nil),                        // 113: lockcell.v1.Limits
-	(*SetLimits)(nil),                     // 114: lockcell.v1.SetLimits
-	(*SetQuota)(nil),                      // 115: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),                    // 116: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),                     // 117: lockcell.v1.QuotaList
-	(*Quota)(nil),                         // 118: lockcell.v1.Quota
-	(*GetUsage)(nil),                      // 119: lockcell.v1.GetUsage
-	(*Usage)(nil),                         // 120: lockcell.v1.Usage
-	(*GetStatus)(nil),                     // 121: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),                // 122: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),                   // 123: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),                    // 124: lockcell.v1.Administer
-	(*GetTraffic)(nil),                    // 125: lockcell.v1.GetTraffic
-	(*Traffic)(nil),                       // 126: lockcell.v1.Traffic
-	(*TrafficRow)(nil),                    // 127: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),                    // 128: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),                   // 129: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),                 // 130: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),               // 131: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),                  // 132: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),                // 133: lockcell.v1.ElectionTiming
-	(*AdministrativeChange_Argument)(nil), // 134: lockcell.v1.AdministrativeChange.Argument
+	(Promote_Step)(0),                     // 11: lockcell.v1.Promote.Step
+	(Administer_Action)(0),                // 12: lockcell.v1.Administer.Action
+	(*ClientHello)(nil),                   // 13: lockcell.v1.ClientHello
+	(*ServerHello)(nil),                   // 14: lockcell.v1.ServerHello
+	(*MemberDirectory)(nil),               // 15: lockcell.v1.MemberDirectory
+	(*MemberAddresses)(nil),               // 16: lockcell.v1.MemberAddresses
+	(*Credit)(nil),                        // 17: lockcell.v1.Credit
+	(*GatewayStatus)(nil),                 // 18: lockcell.v1.GatewayStatus
+	(*Request)(nil),                       // 19: lockcell.v1.Request
+	(*RequestId)(nil),                     // 20: lockcell.v1.RequestId
+	(*Response)(nil),                      // 21: lockcell.v1.Response
+	(*Timing)(nil),                        // 22: lockcell.v1.Timing
+	(*Error)(nil),                         // 23: lockcell.v1.Error
+	(*Transaction)(nil),                   // 24: lockcell.v1.Transaction
+	(*Condition)(nil),                     // 25: lockcell.v1.Condition
+	(*FileGuard)(nil),                     // 26: lockcell.v1.FileGuard
+	(*FileOperation)(nil),                 // 27: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),             // 28: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),                      // 29: lockcell.v1.FileInfo
+	(*GetFile)(nil),                       // 30: lockcell.v1.GetFile
+	(*File)(nil),                          // 31: lockcell.v1.File
+	(*GetFiles)(nil),                      // 32: lockcell.v1.GetFiles
+	(*FileList)(nil),                      // 33: lockcell.v1.FileList
+	(*FileEntry)(nil),                     // 34: lockcell.v1.FileEntry
+	(*ReadTree)(nil),                      // 35: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),                    // 36: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),                    // 37: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),                 // 38: lockcell.v1.ListDirectory
+	(*Directory)(nil),                     // 39: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),                // 40: lockcell.v1.DirectoryEntry
+	(*Point)(nil),                         // 41: lockcell.v1.Point
+	(*ListVersions)(nil),                  // 42: lockcell.v1.ListVersions
+	(*VersionList)(nil),                   // 43: lockcell.v1.VersionList
+	(*FileVersion)(nil),                   // 44: lockcell.v1.FileVersion
+	(*ListChanges)(nil),                   // 45: lockcell.v1.ListChanges
+	(*ChangeList)(nil),                    // 46: lockcell.v1.ChangeList
+	(*FileChange)(nil),                    // 47: lockcell.v1.FileChange
+	(*SetHistoryRetention)(nil),           // 48: lockcell.v1.SetHistoryRetention
+	(*PurgeHistory)(nil),                  // 49: lockcell.v1.PurgeHistory
+	(*ListHistoryRetentions)(nil),         // 50: lockcell.v1.ListHistoryRetentions
+	(*HistoryRetentionList)(nil),          // 51: lockcell.v1.HistoryRetentionList
+	(*HistoryRetention)(nil),              // 52: lockcell.v1.HistoryRetention
+	(*ListAdministrativeChanges)(nil),     // 53: lockcell.v1.ListAdministrativeChanges
+	(*AdministrativeChangeList)(nil),      // 54: lockcell.v1.AdministrativeChangeList
+	(*AdministrativeChange)(nil),          // 55: lockcell.v1.AdministrativeChange
+	(*CreateSession)(nil),                 // 56: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),                 // 57: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),                   // 58: lockcell.v1.RenewResult
+	(*CloseSession)(nil),                  // 59: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),                 // 60: lockcell.v1.RevokeSession
+	(*GetSession)(nil),                    // 61: lockcell.v1.GetSession
+	(*ListSessions)(nil),                  // 62: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),                   // 63: lockcell.v1.SessionInfo
+	(*SessionList)(nil),                   // 64: lockcell.v1.SessionList
+	(*Acquire)(nil),                       // 65: lockcell.v1.Acquire
+	(*AcquireAttempt)(nil),                // 66: lockcell.v1.AcquireAttempt
+	(*AcquireResult)(nil),                 // 67: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),                      // 68: lockcell.v1.WaitLock
+	(*Release)(nil),                       // 69: lockcell.v1.Release
+	(*CancelAcquire)(nil),                 // 70: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),                       // 71: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),                // 72: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),                      // 73: lockcell.v1.LockInfo
+	(*LockClaim)(nil),                     // 74: lockcell.v1.LockClaim
+	(*ListLocks)(nil),                     // 75: lockcell.v1.ListLocks
+	(*LockList)(nil),                      // 76: lockcell.v1.LockList
+	(*GetLockHistory)(nil),                // 77: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),                   // 78: lockcell.v1.LockHistory
+	(*Watch)(nil),                         // 79: lockcell.v1.Watch
+	(*WatchBatch)(nil),                    // 80: lockcell.v1.WatchBatch
+	(*Event)(nil),                         // 81: lockcell.v1.Event
+	(*GroupSettings)(nil),                 // 82: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),                   // 83: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),                     // 84: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),                     // 85: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),                    // 86: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),                 // 87: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),                    // 88: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),            // 89: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),            // 90: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),              // 91: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),                  // 92: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),               // 93: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),                    // 94: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),                    // 95: lockcell.v1.ListGroups
+	(*GroupList)(nil),                     // 96: lockcell.v1.GroupList
+	(*GroupInfo)(nil),                     // 97: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),                      // 98: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),                   // 99: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),                      // 100: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),                    // 101: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),                    // 102: lockcell.v1.ListShards
+	(*ShardList)(nil),                     // 103: lockcell.v1.ShardList
+	(*ShardOwner)(nil),                    // 104: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),               // 105: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),                  // 106: lockcell.v1.WorkerShards
+	(*Ping)(nil),                          // 107: lockcell.v1.Ping
+	(*CancelCall)(nil),                    // 108: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),                 // 109: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),                       // 110: lockcell.v1.AclRule
+	(*SetAcl)(nil),                        // 111: lockcell.v1.SetAcl
+	(*ListAcls)(nil),                      // 112: lockcell.v1.ListAcls
+	(*AclList)(nil),                       // 113: lockcell.v1.AclList
+	(*Limits)(nil),                        // 114: lockcell.v1.Limits
+	(*SetLimits)(nil),                     // 115: lockcell.v1.SetLimits
+	(*SetQuota)(nil),                      // 116: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),                    // 117: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),                     // 118: lockcell.v1.QuotaList
+	(*Quota)(nil),                         // 119: lockcell.v1.Quota
+	(*GetUsage)(nil),                      // 120: lockcell.v1.GetUsage
+	(*Usage)(nil),                         // 121: lockcell.v1.Usage
+	(*GetStatus)(nil),                     // 122: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),                // 123: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),                   // 124: lockcell.v1.ConfirmDisk
+	(*Promote)(nil),                       // 125: lockcell.v1.Promote
+	(*Promotion)(nil),                     // 126: lockcell.v1.Promotion
+	(*PeerAddress)(nil),                   // 127: lockcell.v1.PeerAddress
+	(*StandbyStatus)(nil),                 // 128: lockcell.v1.StandbyStatus
+	(*Administer)(nil),                    // 129: lockcell.v1.Administer
+	(*GetTraffic)(nil),                    // 130: lockcell.v1.GetTraffic
+	(*Traffic)(nil),                       // 131: lockcell.v1.Traffic
+	(*TrafficRow)(nil),                    // 132: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),                    // 133: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),                   // 134: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),                 // 135: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),               // 136: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),                  // 137: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),                // 138: lockcell.v1.ElectionTiming
+	(*AdministrativeChange_Argument)(nil), // 139: lockcell.v1.AdministrativeChange.Argument
 }
 var file_client_proto_depIdxs = []int32{
-	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	22,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	16,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
-	14,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
-	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
-	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	25,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
-	65,  // 7: lockcell.v1.Request.acquire_attempt:type_name -> lockcell.v1.AcquireAttempt
-	23,  // 8: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	64,  // 9: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	68,  // 10: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	56,  // 11: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	69,  // 12: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	55,  // 13: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	58,  // 14: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	59,  // 15: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	110, // 16: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	114, // 17: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	82,  // 18: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	84,  // 19: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	85,  // 20: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	86,  // 21: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	88,  // 22: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	91,  // 23: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	89,  // 24: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
-	115, // 25: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	47,  // 26: lockcell.v1.Request.set_history_retention:type_name -> lockcell.v1.SetHistoryRetention
-	48,  // 27: lockcell.v1.Request.purge_history:type_name -> lockcell.v1.PurgeHistory
-	29,  // 28: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	37,  // 29: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	70,  // 30: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	71,  // 31: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	74,  // 32: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	76,  // 33: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	61,  // 34: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	60,  // 35: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	111, // 36: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	119, // 37: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	31,  // 38: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	34,  // 39: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	94,  // 40: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	97,  // 41: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	101, // 42: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	104, // 43: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	116, // 44: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	41,  // 45: lockcell.v1.Request.list_versions:type_name -> lockcell.v1.ListVersions
-	44,  // 46: lockcell.v1.Request.list_changes:type_name -> lockcell.v1.ListChanges
-	49,  // 47: lockcell.v1.Request.list_history_retentions:type_name -> lockcell.v1.ListHistoryRetentions
-	52,  // 48: lockcell.v1.Request.list_administrative_changes:type_name -> lockcell.v1.ListAdministrativeChanges
-	67,  // 49: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	78,  // 50: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	106, // 51: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	107, // 52: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	121, // 53: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	108, // 54: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	122, // 55: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	124, // 56: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	128, // 57: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	123, // 58: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	125, // 59: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	22,  // 60: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	16,  // 61: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	14,  // 62: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	21,  // 63: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
-	27,  // 64: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	66,  // 65: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	57,  // 66: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	62,  // 67: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	30,  // 68: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	38,  // 69: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	72,  // 70: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	79,  // 71: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	17,  // 72: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	75,  // 73: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	77,  // 74: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	63,  // 75: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	112, // 76: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	120, // 77: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	130, // 78: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	129, // 79: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	32,  // 80: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	35,  // 81: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	95,  // 82: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	98,  // 83: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	102, // 84: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	105, // 85: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	126, // 86: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	117, // 87: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	42,  // 88: lockcell.v1.Response.versions:type_name -> lockcell.v1.VersionList
-	45,  // 89: lockcell.v1.Response.changes:type_name -> lockcell.v1.ChangeList
-	50,  // 90: lockcell.v1.Response.history_retentions:type_name -> lockcell.v1.HistoryRetentionList
-	53,  // 91: lockcell.v1.Response.administrative_changes:type_name -> lockcell.v1.AdministrativeChangeList
-	0,   // 92: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	24,  // 93: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	26,  // 94: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 95: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 96: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	28,  // 97: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	40,  // 98: lockcell.v1.GetFile.at:type_name -> lockcell.v1.Point
-	28,  // 99: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	40,  // 100: lockcell.v1.GetFiles.at:type_name -> lockcell.v1.Point
-	33,  // 101: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	28,  // 102: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	36,  // 103: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	33,  // 104: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	36,  // 105: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	40,  // 106: lockcell.v1.ListDirectory.at:type_name -> lockcell.v1.Point
-	39,  // 107: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	28,  // 108: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	43,  // 109: lockcell.v1.VersionList.versions:type_name -> lockcell.v1.FileVersion
-	5,   // 110: lockcell.v1.FileVersion.type:type_name -> lockcell.v1.Event.Type
-	40,  // 111: lockcell.v1.ListChanges.from:type_name -> lockcell.v1.Point
-	40,  // 112: lockcell.v1.ListChanges.to:type_name -> lockcell.v1.Point
-	46,  // 113: lockcell.v1.ChangeList.changes:type_name -> lockcell.v1.FileChange
-	28,  // 114: lockcell.v1.FileChange.from:type_name -> lockcell.v1.FileInfo
-	28,  // 115: lockcell.v1.FileChange.to:type_name -> lockcell.v1.FileInfo
-	51,  // 116: lockcell.v1.HistoryRetentionList.retentions:type_name -> lockcell.v1.HistoryRetention
-	54,  // 117: lockcell.v1.AdministrativeChangeList.changes:type_name -> lockcell.v1.AdministrativeChange
-	134, // 118: lockcell.v1.AdministrativeChange.arguments:type_name -> lockcell.v1.AdministrativeChange.Argument
-	62,  // 119: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 120: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	19,  // 121: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	19,  // 122: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
-	73,  // 123: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	73,  // 124: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 125: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	72,  // 126: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	80,  // 127: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	80,  // 128: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	35,  // 129: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 130: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 131: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 132: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	93,  // 133: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 134: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	81,  // 135: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	83,  // 136: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	81,  // 137: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	87,  // 138: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	90,  // 139: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	92,  // 140: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 141: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 142: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	96,  // 143: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	81,  // 144: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	96,  // 145: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	100, // 146: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	99,  // 147: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 148: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	103, // 149: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 150: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 151: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	87,  // 152: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	90,  // 153: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	109, // 154: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	109, // 155: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	113, // 156: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	118, // 157: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	113, // 158: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 159: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	127, // 160: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	127, // 161: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	127, // 162: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	127, // 163: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	127, // 164: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	127, // 165: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	132, // 166: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	133, // 167: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	131, // 168: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 169: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	170, // [170:170] is the sub-list for method output_type
-	170, // [170:170] is the sub-list for method input_type
-	170, // [170:170] is the sub-list for extension type_name
-	170, // [170:170] is the sub-list for extension extendee
-	0,   // [0:170] is the sub-list for field type_name
+	18,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	23,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	17,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
+	15,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
+	16,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
+	20,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	26,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
+	66,  // 7: lockcell.v1.Request.acquire_attempt:type_name -> lockcell.v1.AcquireAttempt
+	24,  // 8: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	65,  // 9: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	69,  // 10: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	57,  // 11: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	70,  // 12: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	56,  // 13: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	59,  // 14: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	60,  // 15: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	111, // 16: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	115, // 17: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	83,  // 18: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	85,  // 19: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	86,  // 20: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	87,  // 21: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	89,  // 22: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	92,  // 23: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	90,  // 24: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	116, // 25: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	48,  // 26: lockcell.v1.Request.set_history_retention:type_name -> lockcell.v1.SetHistoryRetention
+	49,  // 27: lockcell.v1.Request.purge_history:type_name -> lockcell.v1.PurgeHistory
+	30,  // 28: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	38,  // 29: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	71,  // 30: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	72,  // 31: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	75,  // 32: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	77,  // 33: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	62,  // 34: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	61,  // 35: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	112, // 36: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	120, // 37: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	32,  // 38: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	35,  // 39: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	95,  // 40: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	98,  // 41: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	102, // 42: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	105, // 43: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	117, // 44: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	42,  // 45: lockcell.v1.Request.list_versions:type_name -> lockcell.v1.ListVersions
+	45,  // 46: lockcell.v1.Request.list_changes:type_name -> lockcell.v1.ListChanges
+	50,  // 47: lockcell.v1.Request.list_history_retentions:type_name -> lockcell.v1.ListHistoryRetentions
+	53,  // 48: lockcell.v1.Request.list_administrative_changes:type_name -> lockcell.v1.ListAdministrativeChanges
+	68,  // 49: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	79,  // 50: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	107, // 51: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	108, // 52: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	122, // 53: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	109, // 54: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	123, // 55: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	129, // 56: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	133, // 57: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	124, // 58: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	130, // 59: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	125, // 60: lockcell.v1.Request.promote:type_name -> lockcell.v1.Promote
+	23,  // 61: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	17,  // 62: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	15,  // 63: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	22,  // 64: lockcell.v1.Response.timing:type_name -> lockcell.v1.Timing
+	28,  // 65: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	67,  // 66: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	58,  // 67: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	63,  // 68: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	31,  // 69: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	39,  // 70: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	73,  // 71: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	80,  // 72: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	18,  // 73: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	76,  // 74: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	78,  // 75: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	64,  // 76: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	113, // 77: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	121, // 78: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	135, // 79: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	134, // 80: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	33,  // 81: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	36,  // 82: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	96,  // 83: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	99,  // 84: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	103, // 85: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	106, // 86: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	131, // 87: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	118, // 88: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	43,  // 89: lockcell.v1.Response.versions:type_name -> lockcell.v1.VersionList
+	46,  // 90: lockcell.v1.Response.changes:type_name -> lockcell.v1.ChangeList
+	51,  // 91: lockcell.v1.Response.history_retentions:type_name -> lockcell.v1.HistoryRetentionList
+	54,  // 92: lockcell.v1.Response.administrative_changes:type_name -> lockcell.v1.AdministrativeChangeList
+	0,   // 93: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	25,  // 94: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	27,  // 95: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 96: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 97: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	29,  // 98: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	41,  // 99: lockcell.v1.GetFile.at:type_name -> lockcell.v1.Point
+	29,  // 100: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	41,  // 101: lockcell.v1.GetFiles.at:type_name -> lockcell.v1.Point
+	34,  // 102: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	29,  // 103: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	37,  // 104: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	34,  // 105: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	37,  // 106: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	41,  // 107: lockcell.v1.ListDirectory.at:type_name -> lockcell.v1.Point
+	40,  // 108: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	29,  // 109: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	44,  // 110: lockcell.v1.VersionList.versions:type_name -> lockcell.v1.FileVersion
+	5,   // 111: lockcell.v1.FileVersion.type:type_name -> lockcell.v1.Event.Type
+	41,  // 112: lockcell.v1.ListChanges.from:type_name -> lockcell.v1.Point
+	41,  // 113: lockcell.v1.ListChanges.to:type_name -> lockcell.v1.Point
+	47,  // 114: lockcell.v1.ChangeList.changes:type_name -> lockcell.v1.FileChange
+	29,  // 115: lockcell.v1.FileChange.from:type_name -> lockcell.v1.FileInfo
+	29,  // 116: lockcell.v1.FileChange.to:type_name -> lockcell.v1.FileInfo
+	52,  // 117: lockcell.v1.HistoryRetentionList.retentions:type_name -> lockcell.v1.HistoryRetention
+	55,  // 118: lockcell.v1.AdministrativeChangeList.changes:type_name -> lockcell.v1.AdministrativeChange
+	139, // 119: lockcell.v1.AdministrativeChange.arguments:type_name -> lockcell.v1.AdministrativeChange.Argument
+	63,  // 120: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 121: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	20,  // 122: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	20,  // 123: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	74,  // 124: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	74,  // 125: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 126: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	73,  // 127: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	81,  // 128: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	81,  // 129: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	36,  // 130: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 131: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 132: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 133: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	94,  // 134: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 135: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	82,  // 136: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	84,  // 137: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	82,  // 138: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	88,  // 139: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	91,  // 140: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	93,  // 141: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 142: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 143: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	97,  // 144: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	82,  // 145: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	97,  // 146: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	101, // 147: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	100, // 148: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 149: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	104, // 150: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 151: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 152: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	88,  // 153: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	91,  // 154: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	110, // 155: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	110, // 156: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	114, // 157: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	119, // 158: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	114, // 159: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 160: lockcell.v1.Promote.step:type_name -> lockcell.v1.Promote.Step
+	126, // 161: lockcell.v1.Promote.promotion:type_name -> lockcell.v1.Promotion
+	127, // 162: lockcell.v1.Promotion.members:type_name -> lockcell.v1.PeerAddress
+	127, // 163: lockcell.v1.Promotion.replaced_voters:type_name -> lockcell.v1.PeerAddress
+	12,  // 164: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	132, // 165: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	132, // 166: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	132, // 167: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	132, // 168: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	132, // 169: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	132, // 170: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	137, // 171: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	138, // 172: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	136, // 173: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	128, // 174: lockcell.v1.ReplicaStatus.standby:type_name -> lockcell.v1.StandbyStatus
+	126, // 175: lockcell.v1.ReplicaStatus.promotion:type_name -> lockcell.v1.Promotion
+	2,   // 176: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	177, // [177:177] is the sub-list for method output_type
+	177, // [177:177] is the sub-list for method input_type
+	177, // [177:177] is the sub-list for extension type_name
+	177, // [177:177] is the sub-list for extension extendee
+	0,   // [0:177] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -12194,6 +12691,7 @@ func file_client_proto_init() {
 		(*Request_SaveBackup)(nil),
 		(*Request_ConfirmDisk)(nil),
 		(*Request_GetTraffic)(nil),
+		(*Request_Promote)(nil),
 	}
 	file_client_proto_msgTypes[8].OneofWrappers = []any{
 		(*Response_Transaction)(nil),
@@ -12238,8 +12736,8 @@ func file_client_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      12,
-			NumMessages:   123,
+			NumEnums:      13,
+			NumMessages:   127,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ func (d *MemberDirectory) SelectUsable(isOperator bool) *MemberDirectory {
 		return d
 	}
 	usable := &MemberDirectory{MembershipVersion: d.MembershipVersion, Checksum: d.Checksum}
+	usable.StandbyAddresses, usable.StandbyHttpAddresses = d.StandbyAddresses, d.StandbyHttpAddresses
 	for _, member := range d.Members {
 		if !member.IsRestricted {
 			usable.Members = append(usable.Members, member)

@@ -152,6 +152,8 @@ func (r *Request) Describe() Operation {
 		return Operation{"save_backup", ClassAdministration, LaneNone, CostScan, PermissionAdmin, "/"}
 	case *Request_GetTraffic:
 		return Operation{"get_traffic", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
+	case *Request_Promote:
+		return Operation{"promote", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	case *Request_ConfirmDisk:
 		return Operation{"confirm_disk", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	default:

@@ -5,6 +5,8 @@ const (
 	RolePrimary       = "primary"
 	RoleBackup        = "backup"
 	RoleGatewayOnly   = "gateway-only"
+	RoleStandby       = "standby"
+	RoleReplaced      = "replaced"
 	RoleRecovering    = "recovering"
 	RoleUninitialized = "uninitialized"
 )

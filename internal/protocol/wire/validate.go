@@ -178,6 +178,9 @@ func validateControl(r *Request) *Error {
 	if o := r.GetGetTraffic(); o != nil {
 		return o.validate()
 	}
+	if o := r.GetPromote(); o != nil {
+		return o.validate()
+	}
 	if o := r.GetConfirmDisk(); o != nil {
 		return rejectUnknownFields("confirm_disk", o.unknownFields)
 	}

@@ -29,6 +29,8 @@ var validRequests = []string{
 	`list_versions{path:"/a"}`, `list_changes{path:"/a" from{revision:1} to{age_us:0}}`,
 	`list_history_retentions{}`, `list_administrative_changes{}`,
 	`ping{}`, `batch_boundary{max_hold_ms:10}`, `cancel_call{tag:1}`, `get_status{}`, `initialize_cell{}`, `save_backup{}`, `confirm_disk{}`,
+	`promote{step:FREEZE promotion{cell_id:1 members{name:"a" address:"a:1"} members{name:"b" address:"b:1"}
+		members{name:"c" address:"c:1"}}}`,
 	`administer{action:ADD_MEMBER name:"f" peer_address:"host:1"}`,
 	`change_group{action:CREATE path:"/g" settings{shard_count:1}}`, `join_group{path:"/g" session_id:1 settings{}}`,
 	`leave_group{path:"/g" session_id:1}`, `release_shards{path:"/g" session_id:1 grants{sequencer:1}}`,

@@ -82,13 +82,14 @@ func checkLiveness(c *call) *wire.Error {
 }
 
 // checkReadiness completes a read, because a replica that was just cut off or resumed still reports
-// itself as ready.
+// itself as ready. A standby member refuses that read.
 func checkReadiness(c *call) *wire.Error {
+	acceptsStandby := c.parameters.getBool("standby")
 	response, failure := c.execute(newStatusRequest())
 	if status := response.GetStatus(); failure == nil && !status.GetReady() {
 		failure = wire.NewError(wire.Code_UNAVAILABLE, "%s", status.GetProblem())
 	}
-	if failure == nil {
+	if failure == nil && (!acceptsStandby || response.GetStatus().GetStandby() == nil) {
 		failure = probeRead(c.request.Context(), c.handler.Service, readinessTimeout)
 	}
 	if failure == nil {

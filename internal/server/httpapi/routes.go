@@ -95,7 +95,8 @@ var routes = []route{
 	{method: http.MethodGet, pattern: "/v1/traffic", serve: getTraffic, parameters: []string{"duration_ms", "limit", "sort"}},
 	{method: http.MethodGet, pattern: "/v1/acls", serve: listACLs},
 	{method: http.MethodGet, pattern: "/metrics", serve: getMetrics},
-	{method: http.MethodGet, pattern: "/readyz", serve: checkReadiness, isProbe: true},
+	{method: http.MethodGet, pattern: "/readyz", serve: checkReadiness, isProbe: true,
+		parameters: []string{"standby"}},
 	{method: http.MethodGet, pattern: "/livez", serve: checkLiveness, isProbe: true},
 
 	{method: http.MethodGet, pattern: "/", serve: serveAsset("text/html", statusPageHTML)},

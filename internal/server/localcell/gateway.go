@@ -10,6 +10,9 @@ import (
 // FormatGatewayName returns the name of the gateway-only member at index: g1, g2 and so on.
 func FormatGatewayName(index int) string { return fmt.Sprintf("g%d", index+1) }
 
+// FormatStandbyName returns the name of the standby member at index: s1, s2 and so on.
+func FormatStandbyName(index int) string { return fmt.Sprintf("s%d", index+1) }
+
 // AddGateway starts the next gateway-only member, adds it to the cell unless it is a member already, and waits
 // until it is ready. Zero addresses select free loopback ports. It must not run concurrently with other methods of c.
 func (c *Cell) AddGateway(ctx context.Context, addresses Addresses) (gateway *Replica, err error) {

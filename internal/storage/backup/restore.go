@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/generation"
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -40,18 +41,12 @@ func Restore(r io.Reader, dataDirectory string, options RestoreOptions) (Summary
 		if err != nil {
 			return err
 		}
-		if err := state.PrepareRestore(store); err != nil {
-			return err
-		}
-		effectiveDelay, err := state.DelayGrants(store, options.GrantDelay)
-		if err != nil {
-			return err
-		}
 		restore := consensus.Restore{
 			VoterIDs: summary.voterIDs, LineageIDs: summary.lineageIDs,
 			MinGeneration: options.MinGeneration, IsCopy: options.IsCopy,
 		}
-		if err := state.SetMetadata(store, restore.EncodeConfiguration()); err != nil {
+		effectiveDelay, err := replica.DetachState(store, restore, options.GrantDelay)
+		if err != nil {
 			return err
 		}
 		summary.GrantDelayMs = effectiveDelay.Milliseconds()

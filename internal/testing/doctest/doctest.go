@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +35,15 @@ type example struct {
 // replace those of the default ports on localhost.
 func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 	t.Helper()
-	examples := parseExamples(replaceDevAddresses(ReadCodeBlocks(t, markdownPath, "console"), cell))
+	RunTranscript(t, replaceDevAddresses(ReadCodeBlocks(t, markdownPath, "console"), cell),
+		"LOCKCELL_ENDPOINTS="+strings.Join(cell.Endpoints(), ","))
+}
+
+// RunTranscript is RunTranscripts for a text, with the further environment variables. It kills the processes that the
+// commands leave running.
+func RunTranscript(t *testing.T, transcript string, variables ...string) {
+	t.Helper()
+	examples := parseExamples(transcript)
 	require.NotEmpty(t, examples)
 
 	var script strings.Builder
@@ -45,11 +54,14 @@ func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 	shell := exec.CommandContext(celltest.NewContext(t), celltest.FindProgram(t, "bash"), "-c",
 		script.String()+"exit 0")
 	shell.Dir, shell.WaitDelay = t.TempDir(), time.Second
-	shell.Env = append(os.Environ(),
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.Env = append(append(os.Environ(), variables...),
 		"PATH="+filepath.Dir(celltest.GetBinary(t))+":"+os.Getenv("PATH"),
-		"LOCKCELL_ENDPOINTS="+strings.Join(cell.Endpoints(), ","),
 		"no_proxy=127.0.0.1")
 	output, err := shell.CombinedOutput()
+	if shell.Process != nil {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The group is usually empty.
+	}
 	require.NoError(t, err, "%s", output)
 
 	actualOutputs := strings.Split(string(output), outputSeparator)

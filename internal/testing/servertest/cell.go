@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"testing"
 
@@ -46,6 +47,8 @@ type Cell struct {
 	Replicas []*Replica
 	// Gateways are the subscribers of AddGateway.
 	Gateways []*Replica
+	// Standbys are the members of AddStandby.
+	Standbys []*Replica
 
 	t           testing.TB
 	environment server.Environment
@@ -110,15 +113,36 @@ func (c *Cell) StartReplicas() {
 // peers.
 func (c *Cell) AddGateway() *Replica {
 	c.t.Helper()
+	gateway := c.newSubscriber(localcell.FormatGatewayName(len(c.Gateways)), server.RoleGateway)
+	c.Gateways = append(c.Gateways, gateway)
+	return gateway
+}
+
+// AddStandby is AddGateway for a standby member, which SetRules can also cut off.
+func (c *Cell) AddStandby() *Replica {
+	c.t.Helper()
+	standby := c.newSubscriber(localcell.FormatStandbyName(len(c.Standbys)), server.RoleStandby)
+	standby.Peers = maps.Clone(standby.Peers)
+	standby.Peers[standby.Name] = standby.PeerAddress
+	if len(c.proxies) > 0 {
+		proxyAddresses, err := c.ports.ReserveAddresses()
+		require.NoError(c.t, err)
+		standby.Peers[standby.Name] = proxyAddresses.PeerAddress
+		c.startProxy(standby.Name, proxyAddresses.PeerAddress, standby.PeerAddress)
+	}
+	c.Standbys = append(c.Standbys, standby)
+	return standby
+}
+
+func (c *Cell) newSubscriber(name, role string) *Replica {
+	c.t.Helper()
 	addresses, err := c.ports.ReserveAddresses()
 	require.NoError(c.t, err)
 	first := c.Replicas[0]
-	gateway := newReplica(c.t, localcell.FormatGatewayName(len(c.Gateways)), addresses, first.Peers)
-	gateway.Role, gateway.Environment, gateway.Dial, gateway.Insecure = server.RoleGateway, c.environment, first.Dial,
-		first.Insecure
-	gateway.Timing, gateway.Storage.LogSegmentBytes = first.Timing, first.Storage.LogSegmentBytes
-	c.Gateways = append(c.Gateways, gateway)
-	return gateway
+	member := newReplica(c.t, name, addresses, first.Peers)
+	member.Role, member.Environment, member.Dial, member.Insecure = role, c.environment, first.Dial, first.Insecure
+	member.Timing, member.Storage.LogSegmentBytes = first.Timing, first.Storage.LogSegmentBytes
+	return member
 }
 
 // Initialize forms the cell and waits until it is healthy.
@@ -132,11 +156,11 @@ func (c *Cell) Initialize() {
 // Stop stops the running replicas. If the test has failed, it first prints the end of each log.
 func (c *Cell) Stop() {
 	if c.t.Failed() {
-		for _, replica := range slices.Concat(c.Replicas, c.Gateways) {
+		for _, replica := range slices.Concat(c.Replicas, c.Gateways, c.Standbys) {
 			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, celltest.FormatLogTail(replica.ReadLog()))
 		}
 	}
-	for _, replica := range slices.Concat(c.Gateways, c.Replicas) {
+	for _, replica := range slices.Concat(c.Gateways, c.Standbys, c.Replicas) {
 		replica.Stop()
 	}
 }

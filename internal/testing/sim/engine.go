@@ -78,7 +78,7 @@ func openEngine(p *process) (*engine, error) {
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
 	open := func() (node.Attach, error) { return node.OpenVoter(h.disk, options, e, h.readClock) }
-	if h.isGateway || replica.IsSubscribingMember(h.disk) {
+	if h.isGateway || replica.ReadIdentity(h.disk).GetMembership() != nil {
 		open = func() (node.Attach, error) { return gatewayEngine{e}.open(options.Options) }
 	}
 	opened, err := open()

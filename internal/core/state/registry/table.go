@@ -1,6 +1,9 @@
 // Package registry holds the subscribers of the cell. Each one renews its own registration, which expires on the lease
 // clock, so frequent failovers neither drop a running subscriber nor keep one that has vanished. The package touches
 // only the records of codec.KindSubscriber and its two fields of the header. It exists from state format 6 on.
+//
+// The registration of a standby member stays until an operator removes it, so that its absence raises an alert. It can
+// also seal the cell for a planned move; see journal/standby-members.md.
 package registry
 
 import (
@@ -23,7 +26,9 @@ const (
 	// RenewalInterval is the longest time between two registrations of a running subscriber.
 	RenewalInterval = Lease / 5
 	// MaxSubscriberCount bounds the registrations. A further subscriber follows the log, but no client learns of it.
-	MaxSubscriberCount   = 256
+	MaxSubscriberCount = 256
+	// maxExtraStandbyCount keeps the gateways from using up the room of the standby members.
+	maxExtraStandbyCount = 16
 	maxRegistrationBytes = 4 << 10
 )
 
@@ -38,11 +43,40 @@ func (s Subscriber) HasMissedRenewal(leaseClock time.Duration) bool {
 	return leaseClock > s.expiresAt-Lease+RenewalInterval*3/2
 }
 
+// GetLag returns the reported lag. That of a standby member that has missed a renewal includes the time since the last.
+func (s Subscriber) GetLag(leaseClock time.Duration) time.Duration {
+	lag := time.Duration(s.LagMs) * time.Millisecond
+	if s.IsStandby && s.HasMissedRenewal(leaseClock) {
+		lag += leaseClock - (s.expiresAt - Lease)
+	}
+	return lag
+}
+
 // Listing is an immutable list of the subscribers, in order of name.
 type Listing struct {
 	// Version rises whenever a subscriber is added or removed, or changes its zone, addresses or readiness.
 	Version     uint64
 	Subscribers []Subscriber
+	txn.SubscriberSummary
+}
+
+func newListing(version uint64, subscribers []Subscriber) *Listing {
+	listing := &Listing{Version: version, Subscribers: subscribers}
+	for _, s := range subscribers {
+		listing.StandbyCount += codec.EncodeBool(s.IsStandby)
+		if listing.OldestSubscriber == "" || s.SupportedStateFormat < listing.SubscriberFormat {
+			listing.OldestSubscriber, listing.SubscriberFormat = s.Name, s.SupportedStateFormat
+		}
+		if s.SealsCell {
+			listing.SealedBy = s.Name
+		}
+	}
+	return listing
+}
+
+// HasStandby reports whether name is that of a standby member.
+func (l *Listing) HasStandby(name string) bool {
+	return slices.ContainsFunc(l.Subscribers, func(s Subscriber) bool { return s.IsStandby && s.Name == name })
 }
 
 // Table holds the registrations.
@@ -56,15 +90,15 @@ func NewTable(tx *txn.Txn) *Table { return &Table{tx: tx} }
 
 // Load reads the stored registrations.
 func (t *Table) Load() error {
-	loaded := &Listing{Version: t.tx.Header.RegistryVersion}
-	defer t.current.Store(loaded)
+	var loaded []Subscriber
+	defer func() { t.current.Store(newListing(t.tx.Header.RegistryVersion, loaded)) }()
 	return t.tx.ScanKind(codec.KindSubscriber, func(key, value []byte, _ codec.RecordHash) error {
 		record := codec.NewDecoder(value)
 		stored := Subscriber{Registration: &logwire.Registration{}, expiresAt: time.Duration(record.ReadNumber())}
 		if err := stored.UnmarshalVT(record.GetRest()); err != nil {
 			return fmt.Errorf("%w: registration %q: %w", kv.ErrCorrupt, key[1:], err)
 		}
-		loaded.Subscribers = append(loaded.Subscribers, stored)
+		loaded = append(loaded, stored)
 		return nil
 	})
 }
@@ -79,12 +113,22 @@ func (t *Table) Register(encoded []byte) {
 		registration.UnmarshalVT(encoded) != nil || registration.Name == "" {
 		return
 	}
+	if registration.IsRemoval {
+		t.remove(func(s Subscriber) bool { return s.IsStandby && s.Name == registration.Name })
+		return
+	}
 	subscribers := t.GetListing().Subscribers
 	index, found := slices.BinarySearchFunc(subscribers, registration.Name, func(s Subscriber, name string) int {
 		return strings.Compare(s.Name, name)
 	})
-	if !found && len(subscribers) == MaxSubscriberCount {
+	switch {
+	case !found && !registration.IsStandby && len(subscribers) >= MaxSubscriberCount,
+		!found && len(subscribers) == MaxSubscriberCount+maxExtraStandbyCount,
+		found && subscribers[index].IsStandby && !registration.IsStandby:
 		return
+	case found && subscribers[index].SealsCell: // A promotion may already rely on the seal.
+		registration.SealsCell = true
+		encoded = wire.AppendMessage(nil, registration)
 	}
 	next := Subscriber{registration, t.tx.Header.LeaseClock + Lease}
 	isRenewal := found && registration.HasListingOf(subscribers[index].Registration)
@@ -102,7 +146,7 @@ func (t *Table) Register(encoded []byte) {
 // RemoveExpired ends each entry.
 func (t *Table) RemoveExpired() {
 	now := t.tx.Header.LeaseClock
-	t.remove(func(s Subscriber) bool { return s.expiresAt < now })
+	t.remove(func(s Subscriber) bool { return s.expiresAt < now && !s.IsStandby })
 }
 
 // RemoveAll drops the subscribers of the cell from which this one is restored.
@@ -128,7 +172,7 @@ func (t *Table) publish(subscribers []Subscriber, hasNewVersion bool) {
 	header := &t.tx.Header
 	header.SubscriberCount = uint64(len(subscribers))
 	header.RegistryVersion += codec.EncodeBool(hasNewVersion)
-	t.current.Store(&Listing{header.RegistryVersion, subscribers})
+	t.current.Store(newListing(header.RegistryVersion, subscribers))
 }
 
 func buildKey(name string) []byte { return codec.BuildPathKey(nil, codec.KindSubscriber, name) }

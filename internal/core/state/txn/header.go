@@ -18,6 +18,8 @@ type Position struct {
 	Metadata   []byte
 	Revision   uint64
 	LeaseClock time.Duration
+	// GrantDelay is the remaining time for which a restored cell grants no lock.
+	GrantDelay time.Duration
 	// CounterOffset is what a cold start adds to the time. MaxCounter is the highest revision, sequencer or session ID.
 	CounterOffset, MaxCounter uint64
 	// Checksum is a running hash of the effects of all entries.
@@ -28,6 +30,21 @@ type Position struct {
 	HasDueWork bool
 	// SubscriberCount is the number of registrations.
 	SubscriberCount uint64
+	// TimeUnixUs is the primary's clock in the latest entry that had one, from state format 6 on.
+	TimeUnixUs int64
+	// ReadPosition does not set SubscriberSummary.
+	SubscriberSummary
+}
+
+// SubscriberSummary describes the registrations.
+type SubscriberSummary struct {
+	// StandbyCount is the part of Position.SubscriberCount that are standby members.
+	StandbyCount uint64
+	// OldestSubscriber supports no later state format than SubscriberFormat. It is empty without a subscriber.
+	OldestSubscriber string
+	SubscriberFormat uint32
+	// SealedBy is the standby member that has sealed the cell, or empty.
+	SealedBy string
 }
 
 // Header holds every scalar of the state. It is stored as Format, a varint, followed by the fields
@@ -45,8 +62,10 @@ type Header struct {
 type format6Fields struct {
 	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
 	SubscriberCount, RegistryVersion uint64
-	LockJournal                      LockJournal
-	FileHistory                      FileHistory
+	// EntryTimeUnixUs is Position.TimeUnixUs.
+	EntryTimeUnixUs int64
+	LockJournal     LockJournal
+	FileHistory     FileHistory
 }
 
 // format5Fields is zero before the upgrade to format 5.
@@ -105,8 +124,9 @@ func (h *Header) NeedsClock() bool {
 func (h *Header) GetPosition(metadata []byte) Position {
 	return Position{
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
-		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(),
+		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(), TimeUnixUs: h.EntryTimeUnixUs,
 		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: h.NeedsClock(), SubscriberCount: h.SubscriberCount,
+		GrantDelay: max(h.GrantsResumeAt-h.LeaseClock, 0),
 	}
 }
 

@@ -70,6 +70,9 @@ function getMemberRole(member, primaryName) {
   if (member.name === primaryName) {
     return "primary";
   }
+  if (member.role === "standby") {
+    return `standby, ${member.lag_ms} ms behind`;
+  }
   if (!member.voter) {
     return member.gateway_only ? "gateway-only" : "learner";
   }

@@ -1,0 +1,111 @@
+package promotion
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/generation"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// checkMembers returns the promotion for the step FREEZE of members, all of which are standby members.
+func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
+	plan := &wire.Promotion{}
+	var first member
+	for _, m := range members {
+		plan.Members = append(plan.Members, &wire.PeerAddress{Name: m.Name, Address: m.Standby.GetPeerAddress()})
+		if plan.CellId == 0 {
+			first, plan.CellId = m, m.CellId
+		} else if m.CellId != 0 && m.CellId != plan.CellId {
+			return nil, refuse("%s belongs to cell %016x, but %s to cell %016x; correct --endpoints",
+				first.Name, first.CellId, m.Name, m.CellId)
+		}
+	}
+	// A member that loses its data during the promotion gets a snapshot from the others.
+	hasBegun := slices.ContainsFunc(members, func(m member) bool {
+		return m.AppliedIndex != 0 && m.Promotion.HasMembersOf(plan)
+	})
+	for _, m := range members {
+		if m.AppliedIndex == 0 && !hasBegun {
+			return nil, refuse("%s has not finished its first snapshot: %s", m.Name, m.Problem)
+		}
+	}
+	_, _, err := generation.Choose(generation.Proposal{
+		TimeUnixUs: uint64(max(time.Now().UnixMicro(), 0)), EarlierGeneration: first.Generation,
+		MinGeneration: r.MinGeneration, IsRestored: true,
+	})
+	if err != nil && r.MinGeneration > first.Generation+1 { // Otherwise `init --floor` can lift the limit afterwards.
+		return nil, refuse("--after-generation is too high: %w", err)
+	}
+	return plan, nil
+}
+
+// freeze stops the members in following once the cell is sealed or silent. It returns the reason for the next wait.
+func (r *run) freeze(ctx context.Context, members, following []member, plan *wire.Promotion) error {
+	isSealed := slices.ContainsFunc(members, func(m member) bool { return m.Standby.GetIsSealed() })
+	if r.IsPlanned && !isSealed {
+		for _, m := range following {
+			if !m.Ready {
+				return r.reportObstacle("--planned needs a serving cell, and %s is not ready: %s", m.Name, m.Problem)
+			}
+		}
+		return r.sendStep(ctx, following[:1], wire.Promote_SEAL, plan)
+	}
+	for _, m := range following {
+		silence := time.Duration(m.Standby.GetPrimarySilenceMs()) * time.Millisecond
+		switch {
+		case m.Standby.GetIsSealed() || m.Promotion != nil || silence >= wire.PromotionSilence:
+		case isSealed:
+			return fmt.Errorf("%s has not applied the seal yet", m.Name)
+		case m.Primary != "" && time.Since(r.startedAt) > obstacleTimeout:
+			return refuse("%s hears from the serving primary %s; to replace a running cell, add --planned",
+				m.Name, m.Primary)
+		default:
+			return fmt.Errorf("%s has been without a primary for %v of the required %v",
+				m.Name, silence, wire.PromotionSilence)
+		}
+	}
+	return r.sendStep(ctx, following, wire.Promote_FREEZE, plan)
+}
+
+// checkAgreement returns nil once the frozen members have one state. Their equal checksums confirm that state.
+func checkAgreement(members []member) error {
+	first := members[0]
+	for _, m := range members {
+		switch {
+		case !m.Standby.GetIsSettled() || m.AppliedIndex != first.AppliedIndex:
+			return fmt.Errorf("the members are exchanging their last entries: %s has index %d, and %s index %d",
+				first.Name, first.AppliedIndex, m.Name, m.AppliedIndex)
+		case m.StateChecksum != first.StateChecksum:
+			return fmt.Errorf("%s and %s have different states at index %d; if this persists, restart the one whose "+
+				"checksum in `lockcell status --json` is in the minority with an empty data directory",
+				first.Name, m.Name, m.AppliedIndex)
+		}
+	}
+	return nil
+}
+
+// describeFinalState completes plan for the step RESTORE.
+func (r *run) describeFinalState(plan *wire.Promotion, members []member) {
+	first := members[0]
+	plan.Index, plan.StateChecksum, plan.Revision = first.AppliedIndex, first.StateChecksum, first.Revision
+	plan.TimeUnixUs, plan.IsPlanned = first.Standby.AppliedTimeUnixUs, first.Standby.IsSealed
+	plan.MinGeneration = r.MinGeneration
+	if !plan.IsPlanned {
+		plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
+	}
+	addressByName := map[string]string{}
+	for _, m := range members {
+		for _, listed := range m.Members {
+			if !listed.GatewayOnly && !listed.IsStandby {
+				addressByName[listed.Name] = listed.PeerAddress
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(addressByName)) {
+		plan.ReplacedVoters = append(plan.ReplacedVoters, &wire.PeerAddress{Name: name, Address: addressByName[name]})
+	}
+}
