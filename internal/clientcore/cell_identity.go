@@ -202,7 +202,7 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 		return member.ClientAddress == target.address
 	})
 	switch {
-	case !target.isSurveyed():
+	case !target.isSurveyed(), slices.Contains(hello.MemberDirectory.GetStandbyAddresses(), target.address):
 		return 0
 	case !isMember || !hello.Status.Serving || target.isLearned:
 		return surveyTimeout
@@ -214,7 +214,9 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 }
 
 // isSurveyed reports whether e is a configured endpoint or a voter. A gateway-only member can outlive its cell.
-func (e *endpoint) isSurveyed() bool { return !e.isLearned || (e.isListed && !e.isGatewayOnly) }
+func (e *endpoint) isSurveyed() bool {
+	return !e.isStandbyMember && (!e.isLearned || (e.isListed && !e.isGatewayOnly))
+}
 
 // getCellID returns the cell ID that the gateway at e reports, or 0 if it is unknown.
 func (e *endpoint) getCellID() uint64 {
@@ -243,7 +245,14 @@ func (p *Pool) reportConflict(conflict *wire.Error, now time.Duration) {
 	p.rejectCandidates(errors.New(conflict.Message), now)
 }
 
+// rejectCandidates also ends the other dials of a running client's survey. Each could start the next survey at once,
+// for as long as a cell and its successor both answer.
 func (p *Pool) rejectCandidates(cause error, now time.Duration) {
+	for _, e := range p.survey.asked {
+		if p.cellID != 0 && e.isDialing && e.heldHello == nil {
+			p.abandonSocket(e, now)
+		}
+	}
 	for len(p.survey.candidates) > 0 {
 		p.rejectCandidate(p.survey.candidates[0], cause, now)
 	}
@@ -254,6 +263,9 @@ func (p *Pool) adoptCell(cellID uint64, now time.Duration) {
 	if p.cellID != 0 {
 		p.failCalls(ErrCellReplaced, nil)
 		p.lineage.leaveCell()
+		for _, e := range p.slots {
+			e.isStandbyMember = false
+		}
 	}
 	p.cellID, p.survey.conflict = cellID, nil
 	for _, c := range slices.Backward(p.connections) {

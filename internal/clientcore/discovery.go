@@ -19,6 +19,8 @@ type memberInfo struct {
 	// zone and isGatewayOnly are those of that member in the directory.
 	zone          string
 	isGatewayOnly bool
+	// isStandbyMember is set for a configured address that the directory or its latest hello has named as one.
+	isStandbyMember bool
 	// hasChangedMember is set once a second member has answered at a configured address.
 	hasChangedMember bool
 	// isLearned is set unless the endpoint is one of PoolConfig.Endpoints.
@@ -57,6 +59,9 @@ func (p *Pool) learnDirectory(received *wire.MemberDirectory, now time.Duration)
 			})
 		}
 		p.directory = merged
+		for _, e := range p.getConfiguredEndpoints() {
+			e.isStandbyMember = e.isStandbyMember || slices.Contains(received.StandbyAddresses, e.address)
+		}
 	}
 	if !p.config.DisableDiscovery {
 		p.updateEndpoints(now)
@@ -105,6 +110,7 @@ func (p *Pool) listEndpoint(e *endpoint, member *wire.MemberAddresses, now time.
 		e.eligibleAt = now + time.Duration(p.phase*float64(min(now-p.createdAt, maxJoinDuration)))
 	}
 	e.memberName, e.zone, e.isGatewayOnly, e.isListed = member.Name, member.Zone, member.GatewayOnly, true
+	e.isStandbyMember = false
 }
 
 // findEndpoint returns the endpoint that stands for member, or nil. A configured address, such as that of a proxy,
@@ -156,7 +162,7 @@ func (p *Pool) countListedVoters() (voterCount int) {
 // countVoters also counts the configured endpoints that the directory does not explain.
 func (p *Pool) countVoters() (voterCount int) {
 	for _, e := range p.getConfiguredEndpoints() {
-		if !e.isGatewayOnly {
+		if !e.isGatewayOnly && !e.isStandbyMember {
 			voterCount++
 		}
 	}

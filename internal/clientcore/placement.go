@@ -24,7 +24,7 @@ type role uint8
 const (
 	roleGatewayOnly role = iota
 	roleVoter
-	// roleUnlisted is a former member or a spare endpoint.
+	// roleUnlisted is a former member, a spare endpoint or a standby member.
 	roleUnlisted
 )
 
@@ -32,7 +32,7 @@ func (e *endpoint) getRole() role {
 	switch {
 	case e.isGatewayOnly:
 		return roleGatewayOnly
-	case e.isUnlisted():
+	case e.isUnlisted() || e.isStandbyMember:
 		return roleUnlisted
 	default:
 		return roleVoter
