@@ -22,7 +22,7 @@ type Publication struct {
 	heldAt  time.Duration
 }
 
-func (p Publication) countItems() int { return 1 + len(p.Events) + len(p.Results) }
+func (p Publication) countItems() int { return 1 + p.Events.GetCount() + len(p.Results) }
 
 // Tracker follows a member's state. It withholds everything that a client could learn from that state, until another
 // member has reported the same checksum at that index or a later one. A member that applies an entry incorrectly

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -34,7 +35,7 @@ func (g *Gateway) maybeLoadHistory() {
 		return cmp.Compare(getCursor(a)-g.loadedRevision, getCursor(b)-g.loadedRevision)
 	})
 	served, afterRevision := g.servedState, getCursor(next)
-	var events []*wire.Event
+	var events eventrecord.List
 	var lastRevision uint64
 	var err error
 	g.isLoading = true

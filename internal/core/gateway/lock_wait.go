@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -47,9 +48,11 @@ func (w *lockWait) remove(g *Gateway) {
 }
 
 // notifyLockWaits answers a grant at once, ahead of any due watches.
-func (g *Gateway) notifyLockWaits(event *wire.Event) {
-	for _, w := range slices.Backward(g.lockWaits[claim{event.Path, event.SessionId}]) {
-		if w.lastEvent = event; !w.isBusy {
+func (g *Gateway) notifyLockWaits(event *eventrecord.Event) {
+	g.pathBuffer = append(append(g.pathBuffer[:0], event.Directory...), event.Name...)
+	for _, w := range slices.Backward(g.lockWaits[claim{string(g.pathBuffer), event.SessionID}]) {
+		w.lastEvent = event.NewMessage()
+		if !w.isBusy {
 			w.advance(g)
 		}
 	}

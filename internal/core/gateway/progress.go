@@ -11,8 +11,8 @@ const (
 	// progressStepBytes of events also advance the wheel, so that one turn spans at most half of the 32 MiB of
 	// history that the cell retains. That exceeds the steps of the clock only above 3 MB of events a second.
 	progressStepBytes = (16 << 20) / bucketCount
-	// eventOverheadBytes is the largest size of a stored event without its path.
-	eventOverheadBytes = 28
+	// recordOverheadBytes is the largest size of a stored record of events, with its key and without its events.
+	recordOverheadBytes = 48
 	// A notification shares the packet of a reply at most once in sharedProgressStepCount steps.
 	sharedProgressStepCount = bucketCount * 3 / 5
 	// maxSharedProgressCount limits that to the clients whose notifications fit one packet.

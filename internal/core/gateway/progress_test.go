@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -55,7 +56,9 @@ func TestProgressFollowsTheEventsOnlyToStayWithinTheHistory(t *testing.T) {
 	publishEvents := func(eventCount int, path string) {
 		for range eventCount {
 			h.confirmedRevision++
-			h.publishEvents([]*wire.Event{{Revision: h.confirmedRevision, Path: path}})
+			var builder eventrecord.Builder
+			builder.Append(&eventrecord.Event{Revision: h.confirmedRevision, Directory: []byte(path + "/")}, true)
+			h.publishEvents(eventrecord.List{builder.CopyRecord()})
 			h.runUntilIdle()
 		}
 	}
@@ -67,7 +70,7 @@ func TestProgressFollowsTheEventsOnlyToStayWithinTheHistory(t *testing.T) {
 
 	c.responses = nil
 	longPath := "/" + strings.Repeat("a", 1000)
-	publishEvents(retainedBytes/(eventOverheadBytes+len(longPath)), longPath)
+	publishEvents(retainedBytes/(recordOverheadBytes+len(longPath)), longPath)
 	require.GreaterOrEqual(t, c.countWatchBatches(), 2)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/core/watch"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -37,8 +38,11 @@ type watchCall struct {
 
 type watchTable struct {
 	history watch.History
+	// These maps are keyed by the hash of a selector.
 	// An event has a recursive selector for each of its ancestors. Those watches are few, so their map stays in the cache.
-	idleExactWatches, idleRecursiveWatches map[watch.Selector][]*watchCall
+	idleExactWatches, idleRecursiveWatches map[uint64][]*watchCall
+	// pathBuffer is scratch space.
+	pathBuffer []byte
 	historyLoader
 	mirrorQueues map[mirrorKey][]*watchCall
 	progressWheel
@@ -46,13 +50,13 @@ type watchTable struct {
 
 func newWatchTable() watchTable {
 	return watchTable{
-		idleExactWatches: map[watch.Selector][]*watchCall{}, idleRecursiveWatches: map[watch.Selector][]*watchCall{},
+		idleExactWatches: map[uint64][]*watchCall{}, idleRecursiveWatches: map[uint64][]*watchCall{},
 		mirrorQueues: map[mirrorKey][]*watchCall{},
 	}
 }
 
-// getIdleWatches returns the map that has selector while one of its watches is idle.
-func (t *watchTable) getIdleWatches(selector watch.Selector) map[watch.Selector][]*watchCall {
+// getIdleWatches returns the map that has the hash of selector while one of its watches is idle.
+func (t *watchTable) getIdleWatches(selector watch.Selector) map[uint64][]*watchCall {
 	if selector.Recursive {
 		return t.idleRecursiveWatches
 	}
@@ -62,25 +66,33 @@ func (t *watchTable) getIdleWatches(selector watch.Selector) map[watch.Selector]
 func newWatchCall(request *wire.Watch) *watchCall {
 	return &watchCall{
 		openState: openState{kind: budgetWatches}, cursor: request.AfterRevision, mirror: mirrorState{isEnabled: request.TreeUpdates},
-		selector: watch.Selector{Path: request.Path, Recursive: request.Recursive, Locks: request.Locks},
+		selector: watch.NewSelector(request.Path, request.Recursive, request.Locks),
 	}
 }
 
-func (g *Gateway) publishEvents(events []*wire.Event) {
-	g.history.Append(events, g.confirmedRevision)
-	for _, event := range events {
-		g.stepEventBytes += eventOverheadBytes + len(event.Path)
-		if event.IsLockEvent() {
+func (g *Gateway) publishEvents(events eventrecord.List) {
+	for index := range events {
+		g.stepEventBytes += recordOverheadBytes + events[index].GetSizeBytes()
+	}
+	g.history.Append(events, g.confirmedRevision, func(event *eventrecord.Event, ownHash uint64, ancestorHashes []uint64) {
+		if event.IsLockEvent() && len(g.lockWaits) > 0 {
 			g.notifyLockWaits(event)
 		}
-		for selector := range watch.ListSelectors(event) {
-			if watches := g.getIdleWatches(selector)[selector]; watches != nil {
-				delete(g.getIdleWatches(selector), selector)
-				for _, w := range watches {
-					w.isIdle, w.cursor = false, max(w.cursor, event.Revision-1)
-					g.schedule(w)
-				}
-			}
+		g.wakeWatches(g.idleExactWatches, ownHash, event.Revision)
+		g.wakeWatches(g.idleRecursiveWatches, ownHash, event.Revision)
+		for _, hash := range ancestorHashes {
+			g.wakeWatches(g.idleRecursiveWatches, hash, event.Revision)
+		}
+	})
+}
+
+// wakeWatches schedules the idle watches whose selectors have hash. An event at revision probably matches them.
+func (g *Gateway) wakeWatches(idleWatches map[uint64][]*watchCall, hash, revision uint64) {
+	if watches := idleWatches[hash]; watches != nil {
+		delete(idleWatches, hash)
+		for _, w := range watches {
+			w.isIdle, w.cursor = false, max(w.cursor, revision-1)
+			g.schedule(w)
 		}
 	}
 }
@@ -108,11 +120,11 @@ func (w *watchCall) remove(g *Gateway) {
 	}
 	w.isIdle, w.cursor = false, max(w.cursor, g.history.GetRevision())
 	idleWatches := g.getIdleWatches(w.selector)
-	watches := idleWatches[w.selector]
+	watches := idleWatches[w.selector.Hash]
 	if swapRemove(&watches, w.idleIndex).idleIndex = w.idleIndex; len(watches) > 0 {
-		idleWatches[w.selector] = watches
+		idleWatches[w.selector.Hash] = watches
 	} else {
-		delete(idleWatches, w.selector)
+		delete(idleWatches, w.selector.Hash)
 	}
 }
 
@@ -163,8 +175,8 @@ func (w *watchCall) readHistory(g *Gateway) {
 		g.schedule(w)
 	} else if !w.isEnded {
 		idleWatches := g.getIdleWatches(w.selector)
-		w.isIdle, w.idleIndex = true, len(idleWatches[w.selector])
-		idleWatches[w.selector] = append(idleWatches[w.selector], w)
+		w.isIdle, w.idleIndex = true, len(idleWatches[w.selector.Hash])
+		idleWatches[w.selector.Hash] = append(idleWatches[w.selector.Hash], w)
 	}
 }
 

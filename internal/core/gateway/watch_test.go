@@ -72,10 +72,10 @@ func TestEveryWatchSeesItsEventsInOrder(t *testing.T) {
 			c.isStalled = false
 		}
 		h.runFor(6 * time.Second)
-		history, _, err := h.machine.ReadEvents(firstRevision, 1<<20)
+		records, _, err := h.machine.ReadEvents(firstRevision, 1<<20)
 		require.NoError(t, err)
 		for index, c := range h.clients {
-			requireEvents(t, c, requests[index], history)
+			requireEvents(t, c, requests[index], records.NewMessages())
 		}
 	}
 }
@@ -98,7 +98,7 @@ func TestStalledWatchesAreBoundedAndLearnOfCompaction(t *testing.T) {
 	for lastSentRevision := h.confirmedRevision + 1; h.machine.GetCompactedRevision() <= lastSentRevision; h.runUntilIdle() {
 		output := h.applyRequest(newPut(0, paths...))
 		h.Publish(output, false)
-		history = append(history, output.Events...)
+		history = append(history, output.Events.NewMessages()...)
 	}
 	requireEvents(t, healthy, request, history)
 	require.Less(t, stalled.pendingBytes, 16<<20)
@@ -128,8 +128,9 @@ func TestResumingWatchesShareReadsOfTheConfirmedHistory(t *testing.T) {
 	for index := range loadCount*eventsPerLoad - watchCount {
 		h.Publish(h.applyRequest(newPut(0, fmt.Sprint("/", index%watchCount))), true)
 	}
-	history, _, err := h.machine.ReadEvents(firstRevision, 1<<20)
+	records, _, err := h.machine.ReadEvents(firstRevision, 1<<20)
 	require.NoError(t, err)
+	history := records.NewMessages()
 	for index := range watchCount {
 		h.connect().send(newWatch(&wire.Watch{Path: fmt.Sprint("/", index), AfterRevision: firstRevision}))
 	}

@@ -103,7 +103,8 @@ func (f *fleet) applyUnobserved(body *logwire.Entry) state.Output {
 
 func (f *fleet) apply(body *logwire.Entry) state.Output {
 	output := f.applyUnobserved(body)
-	for position, event := range output.Events {
+	events := output.Events.NewMessages()
+	for position, event := range events {
 		if f.observeEvent != nil {
 			f.observeEvent(event)
 		}
@@ -120,7 +121,7 @@ func (f *fleet) apply(body *logwire.Entry) state.Output {
 			delete(f.owners, index)
 			w.shardCount--
 			f.releaseCauses[index] = event.Cause
-			if !slices.ContainsFunc(output.Events[position+1:], func(next *wire.Event) bool { return next.Path == event.Path && next.Sequencer != 0 }) {
+			if !slices.ContainsFunc(events[position+1:], func(next *wire.Event) bool { return next.Path == event.Path && next.Sequencer != 0 }) {
 				f.unownedReleaseCount++
 			}
 		case wire.Event_SHARD_REVOKED:

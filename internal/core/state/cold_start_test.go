@@ -25,7 +25,7 @@ func TestColdStartRaisesCountersAndKeepsLocksAndWatchHistory(t *testing.T) {
 		require.Equal(t, expected, h.openSession("next"))
 		require.Equal(t, expected, h.cycleLock("/next", expected))
 		h.requireSuccess(newRequest(&wire.Release{Path: "/held", SessionId: holderID, Sequencer: sequencer}))
-		events, _, err := h.ReadEvents(initialFloor, 2)
+		events, _, err := readEvents(h.Machine, initialFloor, 2)
 		require.NoError(t, err)
 		require.Equal(t, []uint64{initialFloor + 1, expected}, []uint64{events[0].Revision, events[1].Revision})
 	}

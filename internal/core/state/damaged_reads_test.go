@@ -22,10 +22,10 @@ func TestResumedWatchOmitsNoEventOfADamagedHistory(t *testing.T) {
 		h.applyLogEntry(&logwire.Entry{ColdStartFloor: floor})
 	}
 	for afterRevision := uint64(1); afterRevision <= h.Position().Revision; afterRevision++ {
-		expected, _, err := h.ReadEvents(afterRevision, 100)
+		expected, _, err := readEvents(h.Machine, afterRevision, 100)
 		require.NoError(t, err)
 		visitDamagedStores(t, h.store, "w", func(damaged kv.Store, description string) {
-			if actual, _, err := openThenDamage(h, damaged).ReadEvents(afterRevision, 100); err == nil {
+			if actual, _, err := readEvents(openThenDamage(h, damaged).Machine, afterRevision, 100); err == nil {
 				require.Equal(t, formatMessages(expected), formatMessages(actual), description)
 			}
 		})

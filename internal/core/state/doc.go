@@ -14,6 +14,7 @@
 //	access        access rules and quotas
 //	registry      the subscribers of the cell
 //	txn           the header, and the writes, events and work of the current entry
+//	eventrecord   the encoding of events
 //	codec, slab   the encoding of records; memory without pointers
 //
 // The store holds the complete state. Sessions, locks, groups and the numbers of session results are also in memory.

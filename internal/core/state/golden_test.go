@@ -71,7 +71,7 @@ func (r *goldenReplay) run(formats []int) string {
 		for _, result := range output.Results {
 			r.hashResponse(r.outputs, r.log.requests[result.Token].Request, result.Response)
 		}
-		for _, event := range output.Events {
+		for _, event := range output.Events.NewMessages() {
 			hashMessage(r.outputs, event)
 		}
 		r.log.recordOutput(output)

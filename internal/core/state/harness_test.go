@@ -53,7 +53,7 @@ func (h *harness) applyLogEntries(bodies ...*logwire.Entry) Output {
 	}
 	output, err := h.Apply(entries, testGatewayNonce)
 	require.NoError(h.t, err)
-	h.events = append(h.events, output.Events...)
+	h.events = append(h.events, output.Events.NewMessages()...)
 	return output
 }
 
@@ -160,4 +160,10 @@ func formatMessages[Message proto.Message](messages []Message) (lines []string) 
 		lines = append(lines, formatMessage(source))
 	}
 	return lines
+}
+
+// readEvents is Machine.ReadEvents with decoded events.
+func readEvents(m *Machine, afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
+	records, cursor, err := m.ReadEvents(afterRevision, maxEvents)
+	return records.NewMessages(), cursor, err
 }

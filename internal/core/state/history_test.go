@@ -25,7 +25,7 @@ func TestReadEventsReturnsWholeRevisions(t *testing.T) {
 		{100, 101, 1, h.events[:2]}, {101, 103, 3, h.events[2:6]}, {102, 104, 9, h.events[4:]}, {104, 104, 1, nil},
 		{200, 200, 1, nil},
 	} {
-		events, cursor, err := h.ReadEvents(test.afterRevision, test.maxEvents)
+		events, cursor, err := readEvents(h.Machine, test.afterRevision, test.maxEvents)
 		require.NoError(t, err)
 		require.Equal(t, formatMessages(test.expected), formatMessages(events))
 		require.Equal(t, test.expectedCursor, cursor)
@@ -35,14 +35,14 @@ func TestReadEventsReturnsWholeRevisions(t *testing.T) {
 func TestWatchHistoryIsBoundedAndHasNoGap(t *testing.T) {
 	const writeCount = 200
 	h := newHarness(t, 0)
-	h.tx.Bounds.WatchSegmentBytes = 500
+	h.tx.Bounds.WatchSegmentBytes = 700
 	for range writeCount {
 		h.requireSuccess(newPutRequest("/f", nil))
 	}
 	retainedCount := h.countKeys(codec.KindWatchHistory)
 	require.InDelta(t, 45, retainedCount, 20)
 	for revision := range writeCount {
-		events, _, err := h.ReadEvents(uint64(revision), writeCount)
+		events, _, err := readEvents(h.Machine, uint64(revision), writeCount)
 		if revision < writeCount-retainedCount {
 			require.ErrorIs(t, err, ErrCompacted)
 		} else {
@@ -59,7 +59,7 @@ func TestRestoreInvalidatesWatchCursors(t *testing.T) {
 		h.reopen()
 		require.Zero(t, h.Position().Index)
 		h.applyLogEntry(&logwire.Entry{Initialize: &logwire.Initialize{Floor: floor}})
-		_, _, err := h.ReadEvents(cursor, 1)
+		_, _, err := readEvents(h.Machine, cursor, 1)
 		require.ErrorIs(t, err, ErrCompacted)
 		require.Zero(t, h.countKeys(codec.KindWatchHistory))
 	}

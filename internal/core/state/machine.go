@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/core/state/filehistory"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/groups"
@@ -47,7 +48,7 @@ type Output struct {
 	// Results covers only the batches of the caller's gateway. That of a close comes with the entry that
 	// completes the session's removal.
 	Results []Result
-	Events  []*wire.Event
+	Events  eventrecord.List
 	// OmitsEvents says that Events is empty, because the events exceed Bounds.MaxOutputEventBytes.
 	OmitsEvents bool
 	eventBytes  int

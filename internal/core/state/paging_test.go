@@ -98,7 +98,7 @@ func TestLargestResponsesFitOneFrame(t *testing.T) {
 	h.requireSuccess(newRequest(&wire.CloseSession{SessionId: 1}))
 	h.completeDueWork()
 	for cursor < h.Position().Revision {
-		events, next, err := h.ReadEvents(cursor, 1)
+		events, next, err := readEvents(h.Machine, cursor, 1)
 		require.NoError(t, err)
 		require.Less(t, (&wire.WatchBatch{Events: events}).SizeVT(), wire.MaxClientFrameBytes)
 		cursor, eventCount = next, eventCount+len(events)

@@ -41,7 +41,7 @@ func TestMachineMatchesReferenceModel(t *testing.T) {
 			requireEqualLocks(t, model, h)
 		}
 		require.Equal(t, formatMessages(model.events), formatMessages(h.events))
-		stored, cursor, err := h.ReadEvents(floor, len(h.events))
+		stored, cursor, err := readEvents(h.Machine, floor, len(h.events))
 		require.NoError(t, err)
 		require.Equal(t, model.revision, cursor)
 		require.Equal(t, formatMessages(model.events), formatMessages(stored))

@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/core/state/txn"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -46,18 +46,20 @@ func findRevisionGaps(view kv.Reader) (gaps []revisionRange, err error) {
 		return nil, err
 	}
 	var sum codec.RecordHash
-	var events []*wire.Event
 	previousRevision := stored.Header.WatchHistory.CompactedRevision
-	err = codec.ScanPrefix(view, []byte{codec.KindWatchHistory}, func(key, value []byte) (err error) {
+	err = codec.ScanPrefix(view, []byte{codec.KindWatchHistory}, func(key, value []byte) error {
 		sum += codec.HashRecord(key, value)
-		events, err = txn.AppendDecodedEvents(events[:0], key, value)
-		for _, event := range events {
+		record, err := eventrecord.Parse(key, value)
+		if err != nil {
+			return err
+		}
+		for event := range record.IterateEvents() {
 			if event.Revision > previousRevision+1 {
 				gaps = append(gaps, revisionRange{previousRevision, event.Revision - 1})
 			}
 			previousRevision = event.Revision
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err

@@ -18,8 +18,8 @@ import (
 // requireBoundedEntry applies entry, and checks the number and the size of its events.
 func (h *harness) requireBoundedEntry(entry *logwire.Entry) Output {
 	output := h.applyLogEntries(entry)
-	require.Less(h.t, len(output.Events), 1600)
-	require.Less(h.t, (&wire.WatchBatch{Events: output.Events}).SizeVT(), 256<<10)
+	require.Less(h.t, output.Events.GetCount(), 1600)
+	require.Less(h.t, (&wire.WatchBatch{Events: output.Events.NewMessages()}).SizeVT(), 256<<10)
 	return output
 }
 
@@ -168,7 +168,7 @@ func TestLongReplayLeavesItsEventsInTheHistory(t *testing.T) {
 		10)...)
 	require.True(t, output.OmitsEvents)
 	require.Empty(t, output.Events)
-	events, _, err := h.ReadEvents(cursor, 2*recordCount)
+	events, _, err := readEvents(h.Machine, cursor, 2*recordCount)
 	require.NoError(t, err)
 	require.Len(t, events, 2*recordCount)
 }
@@ -181,9 +181,10 @@ func TestEntryWithoutASliceTakesOnlySmallSteps(t *testing.T) {
 	h.queueSharedWaiters("/small/0", 1000)
 	entry := newLogEntry(nil, newPutRequest("/f", nil))
 	entry.DefersDueWork, entry.ClockAdvanceNs = true, int64(wire.DefaultSessionLease-time.Second)
-	require.Len(t, h.applyLogEntries(entry).Events, 3, "the write, and the file and the lock of the small session")
+	require.Len(t, h.applyLogEntries(entry).Events.NewMessages(), 3,
+		"the write, and the file and the lock of the small session")
 	entry.ClockAdvanceNs = int64(time.Millisecond)
-	require.Len(t, h.applyLogEntries(entry).Events, 1)
+	require.Len(t, h.applyLogEntries(entry).Events.NewMessages(), 1)
 }
 
 func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
@@ -193,9 +194,9 @@ func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
 	entry.DefersDueWork = true
 	output := h.applyLogEntries(entry)
 	require.Len(t, output.Results, 1)
-	require.Len(t, output.Events, 2, "the file and the lock of the small session")
+	require.Len(t, output.Events.NewMessages(), 2, "the file and the lock of the small session")
 	output = h.applyLogEntries(new(logwire.Entry))
-	require.Len(t, output.Events, 400)
+	require.Len(t, output.Events.NewMessages(), 400)
 	require.True(t, output.Results[0].Response.RemovalDeferred)
 }
 

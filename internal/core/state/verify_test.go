@@ -161,7 +161,7 @@ func TestWatchHistoryShowsNoDamagedEvent(t *testing.T) {
 	h := newHarness(t, 1)
 	createEveryKind(h)
 	visitDamagedStores(t, h.store, "w", func(damaged kv.Store, description string) {
-		events, _, _ := openThenDamage(h, damaged).ReadEvents(1, 100)
+		events, _, _ := readEvents(openThenDamage(h, damaged).Machine, 1, 100)
 		require.Subset(t, formatMessages(h.events), formatMessages(events), description)
 	})
 }

@@ -97,7 +97,7 @@ func TestBackupOfADamagedStateIsRejected(t *testing.T) {
 	format3 := createBackup(t, 10)
 	for damagedText, file := range map[string][]byte{
 		"c/large": format2, "f/large": format2, "0123456789": format2,
-		"c/000005": format3, "f/000005": format3, string(generateValue(9)): format3, "\x07/000005": format3,
+		"c/000005": format3, "f/000005": format3, string(generateValue(9)): format3, "\x06000005": format3,
 	} {
 		content := bytes.Clone(file[:len(file)-sha256.Size])
 		require.Contains(t, string(content), damagedText)

@@ -213,7 +213,7 @@ func (e *engine) applyQueued() {
 	output, err := apply.Batches(e.machine, batches, p.gatewayNonce)
 	e.simulation.requireNoError(err)
 	e.simulation.log.checkState(e, output.Position)
-	p.applier.addWork(e.simulation.now, time.Duration(len(output.Events))*e.host.eventApplyTime)
+	p.applier.addWork(e.simulation.now, time.Duration(output.Events.GetCount())*e.host.eventApplyTime)
 	p.finishAfterWork(&p.applier, e.simulation.countTimedCommands(batches), func() {
 		p.post(node.Applied{Replica: e.replica, Batches: batches, Output: output})
 	})

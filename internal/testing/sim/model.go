@@ -105,7 +105,7 @@ func (m *model) findOperation(request *wire.Request) *operation { return m.opera
 
 // applyEntry takes a committed entry, whose body may be nil, and the reference machine's output for it.
 func (m *model) applyEntry(body *logwire.Entry, commands []*logwire.Command, output *state.Output) {
-	previous, events := m.history[len(m.history)-1], output.Events
+	previous, events := m.history[len(m.history)-1], output.Events.NewMessages()
 	if body.GetInitialize() != nil {
 		m.historyStartRevision = output.Position.Revision
 	}

@@ -162,13 +162,13 @@ func (m *model) checkDueWorkIsComplete() {
 func (m *model) checkWatchHistory(machine *state.Machine, cursor uint64, maxEventCount int) uint64 {
 	s, revision := m.simulation, max(cursor, machine.Position().Revision)
 	available := m.events[countEventsUpTo(m.events, cursor):countEventsUpTo(m.events, revision)]
-	actual, nextCursor, err := machine.ReadEvents(cursor, maxEventCount)
+	records, nextCursor, err := machine.ReadEvents(cursor, maxEventCount)
 	if errors.Is(err, state.ErrCompacted) {
 		m.checkCompaction(cursor, revision)
 		return revision
 	}
 	s.requireNoError(err)
-	expected, expectedCursor := available, revision
+	actual, expected, expectedCursor := records.NewMessages(), available, revision
 	if len(available) > maxEventCount {
 		if expected = available[:countEventsUpTo(available, available[maxEventCount-1].Revision)]; len(expected) < len(available) {
 			expectedCursor = expected[len(expected)-1].Revision

@@ -195,7 +195,7 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 		Body: &logwire.Entry{Batches: []*logwire.CommandBatch{{Commands: []*logwire.Command{{Request: request}}}}},
 	}}, 0)
 	require.NoError(t, err)
-	require.Len(t, output.Events, 1)
+	require.Len(t, output.Events.NewMessages(), 1)
 	require.NoError(t, directory.Close())
 }
 

@@ -56,6 +56,12 @@ func (d *Decoder) ReadNumber() uint64 {
 	return number
 }
 
+// ReadDifference reads a result of binary.AppendVarint.
+func (d *Decoder) ReadDifference() uint64 {
+	encoded := d.ReadNumber()
+	return encoded>>1 ^ -(encoded & 1)
+}
+
 // ReadFixed reads a number of a key.
 func (d *Decoder) ReadFixed() uint64 {
 	if data := d.ReadPrefix(keyNumberBytes); data != nil {

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
-	"github.com/rookline/lockcell/internal/core/state/txn"
+	"github.com/rookline/lockcell/internal/core/state/eventrecord"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -95,23 +95,23 @@ func (x *changeIndex) findChanges(
 // loadChanges reads the changes of all files, for at least one revision in (afterRevision, endRevision].
 func loadChanges(view kv.Reader, afterRevision, endRevision uint64) (changeBatch, error) {
 	batch := changeBatch{lastRevision: afterRevision}
-	var events []*wire.Event
 	lower, upper := codec.BuildNumberKey(nil, codec.KindWatchHistory, afterRevision+1),
 		[]byte{codec.KindWatchHistory + 1}
-	err := kv.ScanRange(view, lower, upper, func(key, value []byte) (_ bool, err error) {
-		events, err = txn.AppendDecodedEvents(events[:0], key, value)
+	err := kv.ScanRange(view, lower, upper, func(key, value []byte) (bool, error) {
+		record, err := eventrecord.Parse(key, value)
 		if err != nil {
 			return false, err
 		}
-		batch.loadedBytes += len(key) + len(value)
-		for _, event := range events {
+		batch.loadedBytes += len(key)
+		for event := range record.IterateEvents() {
 			if event.Revision > min(endRevision, batch.lastRevision+1) {
 				return false, nil
 			}
+			batch.loadedBytes += len(event.Directory) + int(event.EndOffset-event.Offset)
 			batch.lastRevision = max(batch.lastRevision, event.Revision)
 			if event.Revision > afterRevision && !event.IsLockEvent() {
 				batch.changes = append(batch.changes,
-					fileChange{strings.Clone(event.Path), event.Revision, event.Type == wire.Event_FILE_DELETED})
+					fileChange{event.GetPath(), event.Revision, event.Type == wire.Event_FILE_DELETED})
 			}
 		}
 		return batch.lastRevision < endRevision && len(batch.changes) < SegmentChangeCount &&

@@ -40,13 +40,12 @@ func (t *Table) checkUnchangedSubtree(guard *wire.FileGuard) *wire.Error {
 			guard.UnchangedAfterRevision)
 	}
 	prefix := wire.GetChildPrefix(guard.Path)
-	for _, event := range events {
-		if event.Revision <= guard.UnchangedAfterRevision || event.IsLockEvent() ||
-			!strings.HasPrefix(event.Path, prefix) {
+	for event := range events.IterateEvents() {
+		if event.Revision <= guard.UnchangedAfterRevision || event.IsLockEvent() {
 			continue
 		}
-		if t.isPathGuarded(guard, event.Path) {
-			return wire.NewError(wire.Code_FAILED_PRECONDITION, "file %q was changed at revision %d", event.Path,
+		if path := event.GetPath(); strings.HasPrefix(path, prefix) && t.isPathGuarded(guard, path) {
+			return wire.NewError(wire.Code_FAILED_PRECONDITION, "file %q was changed at revision %d", path,
 				event.Revision)
 		}
 	}

@@ -88,10 +88,10 @@ func decodeEvents(data []byte, visit func(*Event)) error {
 		kinds := record.ReadNumber()
 		e.Type, e.Mode = wire.Event_Type(kinds%(1<<typeBits)), wire.LockMode(kinds>>typeBits%(1<<modeBits))
 		e.Cause = wire.Event_Cause(kinds >> (typeBits + modeBits))
-		e.Revision += readDifference(&record)
-		e.Sequencer += readDifference(&record)
-		e.SessionID += readDifference(&record)
-		e.TimeUnixUs += int64(readDifference(&record))
+		e.Revision += record.ReadDifference()
+		e.Sequencer += record.ReadDifference()
+		e.SessionID += record.ReadDifference()
+		e.TimeUnixUs += int64(record.ReadDifference())
 		e.Path, e.SessionName = readText(&record, e.Path), readText(&record, e.SessionName)
 		if err := record.GetError("lock history event"); err != nil {
 			return err
@@ -99,12 +99,6 @@ func decodeEvents(data []byte, visit func(*Event)) error {
 		visit(&e)
 	}
 	return nil
-}
-
-// readDifference reads a result of binary.AppendVarint.
-func readDifference(record *codec.Decoder) uint64 {
-	encoded := record.ReadNumber()
-	return encoded>>1 ^ -(encoded & 1)
 }
 
 // readText overwrites previous with the text of appendText.
