@@ -161,11 +161,17 @@ func (c rawConnection) receiveResponse(t *testing.T) *wire.Response {
 // createFiles creates prefix0 to prefixN, where N+1 is count, a multiple of 100.
 func createFiles(t *testing.T, c *client.Client, prefix string, count int) {
 	t.Helper()
+	createFilesWithSuffix(t, c, prefix, "", count)
+}
+
+// createFilesWithSuffix is createFiles with suffix after the number in each path.
+func createFilesWithSuffix(t *testing.T, c *client.Client, prefix, suffix string, count int) {
+	t.Helper()
 	const filesPerTransaction = 100
 	runParallel(t, count/filesPerTransaction, 2, func(ctx context.Context, batchIndex int) error {
 		var transaction client.Transaction
 		for index := range filesPerTransaction {
-			transaction.Put(prefix+strconv.Itoa(batchIndex*filesPerTransaction+index), nil)
+			transaction.Put(prefix+strconv.Itoa(batchIndex*filesPerTransaction+index)+suffix, nil)
 		}
 		_, err := c.Commit(ctx, &transaction)
 		return err

@@ -72,7 +72,8 @@ func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
 		require.Less(t, round, maxRoundCount, "the history was not compacted")
 		require.NoError(t,
 			stalled.Send(&wire.Request{Tag: watchCount + 1, Operation: &wire.Request_Ping{Ping: &wire.Ping{}}}))
-		createFiles(t, c, "/data/"+strings.Repeat(strings.Repeat("x", 199)+"/", 5), fileCount)
+		// Each file has its own directory, because the history stores a shared one only once.
+		createFilesWithSuffix(t, c, "/data/", strings.Repeat("/"+strings.Repeat("x", 199), 5), fileCount)
 		for len(expected) < round*fileCount {
 			events, err := watcher.Next(celltest.NewContext(t))
 			require.NoError(t, err)
