@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,7 +14,11 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-var scheduleCount = flag.Uint64("planner.schedules", 10, "number of random schedules of faults")
+var (
+	scheduleCount     = flag.Uint64("planner.schedules", 10, "number of random schedules of faults")
+	firstScheduleSeed = flag.Uint64("planner.first", 0, "seed of the first random schedule of faults")
+	logsEachSchedule  = flag.Bool("planner.each", false, "log the result of each random schedule of faults")
+)
 
 // scheduleRun runs a schedule in steps of one second. Its workers behave like those of package client/shards.
 type scheduleRun struct {
@@ -26,7 +31,9 @@ type scheduleRun struct {
 	// loadStarts holds when the successor of a shard began to prepare it.
 	loadStarts map[uint32]time.Duration
 	handlers   map[uint32]*handler
-	result     scheduleResult
+	// unservedSince holds the start of each current period in which a shard is unserved but could be served.
+	unservedSince map[uint32]time.Duration
+	result        scheduleResult
 }
 
 // handler is the state of a granted shard on its owner.
@@ -38,8 +45,8 @@ type handler struct {
 	reportDueAt time.Duration
 }
 
-// scheduleResult counts seconds of shards that some live worker could serve, and grants.
-type scheduleResult struct{ servableSeconds, unservedSeconds, grantCount int }
+// scheduleResult counts seconds of shards that some live worker could serve, grants and preparations.
+type scheduleResult struct{ servableSeconds, unservedSeconds, longestGapSeconds, grantCount, preparationCount int }
 
 func (r *scheduleRun) hasFault(kind faultKind, applies func(fault) bool) bool {
 	return slices.ContainsFunc(r.faults, func(f fault) bool {
@@ -68,6 +75,7 @@ func (r *scheduleRun) recordEvent(event *wire.Event) {
 	switch index := event.Group.GetIndex(); event.Type {
 	case wire.Event_SHARD_PREPARE:
 		r.loadStarts[index] = r.elapsed
+		r.result.preparationCount++
 	case wire.Event_SHARD_PREPARE_CANCELLED:
 		delete(r.loadStarts, index)
 	case wire.Event_SHARD_GRANTED:
@@ -147,6 +155,8 @@ func (r *scheduleRun) runStep() (unservedCount int) {
 		}
 	}
 	r.runFor(time.Second)
+	previousGaps := r.unservedSince
+	r.unservedSince = map[uint32]time.Duration{}
 	for index := range r.shardCount {
 		isServable := slices.ContainsFunc(r.slots, func(w *worker) bool {
 			return r.canServe(w, index) && !r.hasWorkerFault(hangingWorker, w) && !r.hasWorkerFault(crashLoop, w)
@@ -155,6 +165,9 @@ func (r *scheduleRun) runStep() (unservedCount int) {
 			r.result.servableSeconds++
 			if !isServed {
 				unservedCount++
+				r.unservedSince[index] = cmp.Or(previousGaps[index], r.elapsed)
+				gapSeconds := 1 + int((r.elapsed-r.unservedSince[index])/time.Second)
+				r.result.longestGapSeconds = max(r.result.longestGapSeconds, gapSeconds)
 			}
 		}
 	}
@@ -186,8 +199,11 @@ func runSchedule(t *testing.T, seed uint64) scheduleResult {
 // TestEveryShardIsServedAfterRandomFaults also logs the figures by which failure policies are compared.
 func TestEveryShardIsServedAfterRandomFaults(t *testing.T) {
 	resultsByName := map[string][]scheduleResult{}
-	for seed := range *scheduleCount {
+	for seed := *firstScheduleSeed; seed < *firstScheduleSeed+*scheduleCount; seed++ {
 		result, names := runSchedule(t, seed), map[string]bool{"all": true}
+		if *logsEachSchedule {
+			t.Logf("seed %d: %+v", seed, result)
+		}
 		for _, f := range drawSchedule(seed).faults {
 			names[string(f.kind)] = true
 		}
