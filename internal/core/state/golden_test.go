@@ -100,9 +100,9 @@ func (r *goldenReplay) hashResponse(destination hash.Hash64, request *wire.Reque
 func (r *goldenReplay) hashViews() {
 	for _, path := range seededGroupPaths {
 		view, shards := r.log.readGroupView(path)
-		fmt.Fprint(r.reads, view.Epoch, view.FreeClaimCount, view.BadWorkerID, view.GroupTimes)
+		fmt.Fprint(r.reads, view.Epoch, view.FreeClaimCount, view.GroupTimes)
 		for _, w := range view.Workers {
-			fmt.Fprint(r.reads, w.SessionID, w.ClaimCount, w.FreeClaimCount, w.IsCordoned, w.IsFailing, w.CrashCount)
+			fmt.Fprint(r.reads, w.SessionID, w.ClaimCount, w.FreeClaimCount, w.IsCordoned, w.IsFailing, w.IsInCrashBackoff)
 		}
 		for _, shard := range shards {
 			fmt.Fprint(r.reads, shard.Owner, shard.Successor, shard.HasExternalClaim, shard.Failure.RetryAt)
