@@ -839,7 +839,7 @@ paths:
     post:
       operationId: reportShardFailure
       summary: Report that a worker cannot serve one of its shards
-      description: The shard is revoked if a worker that is not failing can take it.
+      description: The worker keeps the shard, and retries it, until another worker has prepared it.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/RequestId"

@@ -75,7 +75,7 @@ func (g *ShardGrant) Revoked() <-chan struct{} { return g.revocation.Done() }
 func (g *ShardGrant) AfterRevocation(f func()) { context.AfterFunc(g.revocation, f) }
 
 // ReportFailure tells the cell and its operators that the worker cannot serve the shard. The cell revokes the shard
-// if a worker that is not failing can take it. message is shortened to 256 bytes.
+// once another worker has prepared it. message is shortened to 256 bytes.
 func (g *ShardGrant) ReportFailure(ctx context.Context, message string) error {
 	m := g.membership
 	return m.mutate(ctx, &wire.Request{Operation: &wire.Request_ReportShardFailure{ReportShardFailure: &wire.ReportShardFailure{

@@ -136,6 +136,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [million-shards](million-shards.md): Where the time of a group of a million shards goes on a real cell.
 - [mass-expiry](mass-expiry.md): The primary sizes the slices of a backlog of expiries, and awaited locks go first.
 - [failure-schedules](failure-schedules.md): Random schedules of faults compare failure policies.
+- [failure-backoff](failure-backoff.md): Backoffs replace the rules that blamed a worker or a shard.
 - [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 
@@ -359,8 +360,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [handlers-3: a drain shortly after a shared outage moved nearly every shard](bug-handlers-3-drain-after-an-outage-moves-every-shard.md)
 - [handlers-4: retries of a shard that fails slowly move healthy shards](bug-handlers-4-slow-retries-move-healthy-shards.md)
 - [handlers-6: during a shared outage, a bad worker got all shards when its backoff ended](bug-handlers-6-bad-worker-gets-all-shards-in-an-outage.md)
-- [handovers-1: the start of a shared outage clears a bad worker (open)](bug-handovers-1-outage-clears-a-bad-worker.md)
-- [handovers-2: a resize or a new worker just after a shared outage moves most shards (open)](bug-handovers-2-resize-after-an-outage.md)
+- [handovers-1: the start of a shared outage clears a bad worker](bug-handovers-1-outage-clears-a-bad-worker.md)
+- [handovers-2: a resize or a new worker just after a shared outage moves most shards](bug-handovers-2-resize-after-an-outage.md)
 - [handovers-3: a shard is granted to a successor whose access rule was just removed](bug-handovers-3-successor-outlives-its-rule.md)
 - [histories-1: a first heartbeat that waited in a socket hid an outage](bug-histories-1-delayed-first-heartbeat-hides-an-outage.md)
 - [histories-2: the first commit of a cold start hid the outage](bug-histories-2-first-commit-of-a-cold-start-hides-an-outage.md)

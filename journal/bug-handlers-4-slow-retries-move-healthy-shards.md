@@ -18,3 +18,5 @@ The likely reason is rebalancing-1: only the failure of a healthy shard counts a
 A needless move does less harm than an unserved shard.
 
 **Test.** `TestRetriesOfAShardThatFailsSlowlyMoveNoOtherShard` in `internal/core/planner`, an expected failure.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

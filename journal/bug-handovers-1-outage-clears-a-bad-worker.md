@@ -1,4 +1,4 @@
-# handovers-1: the start of a shared outage clears a bad worker (open)
+# handovers-1: the start of a shared outage clears a bad worker
 
 **Who found it.** The tester `handovers`.
 
@@ -19,3 +19,5 @@ By reading, the limit fails because balancing gives the worker a shard that has 
 after an outage, so it harms the class that it is meant for: in its worst schedule a good shard was unserved for 84 s instead of 14 s.
 
 **Test.** `TestBadWorkerStaysFailingAtTheStartOfAnOutage` in `internal/core/planner` is the expected failure.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -1,4 +1,4 @@
-# handovers-2: a resize or a new worker just after a shared outage moves most shards (open)
+# handovers-2: a resize or a new worker just after a shared outage moves most shards
 
 **Who found it.** The tester `handovers`.
 
@@ -21,3 +21,5 @@ The last is the closest, with 1.2% fewer grants; the schedules count no interrup
 and the planner has to remember the times of grants, which a new primary lacks. With either rule for joins, one schedule left a good shard unserved for 336 s instead of 17 s.
 
 **Test.** `TestResizeAfterAnOutageMovesNoServedShard` in `internal/core/planner` is the expected failure.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -11,3 +11,5 @@ once they are a minute apart, to a random one (fleets-3).
 **Fix.** None was tried. To skip the workers on which retries have failed, the shard would have to store them. Cordoning or stopping the bad workers removes them from the choice.
 
 **Test.** `TestRepairedShardIsServedSoonBesideIdleBadWorkers` in `internal/core/planner`, an expected failure.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

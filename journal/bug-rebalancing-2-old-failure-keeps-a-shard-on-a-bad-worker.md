@@ -11,3 +11,5 @@ keep the list of suspects from expiring. With the third worker in the group, fai
 **Fix.** None was tried. Suspects would need their own expiry, which is a new stored field. Cordoning or stopping the bad worker takes the shard from it.
 
 **Test.** `TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo` in `internal/core/planner`, an expected failure.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

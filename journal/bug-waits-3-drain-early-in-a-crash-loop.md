@@ -11,3 +11,5 @@
 counting by host caused [workers-2](bug-workers-2-staggered-crashes-lose-shares.md).
 
 **Test.** `TestDrainEarlyInACrashLoopGivesNoShardToADeadSession` in `internal/core/planner`.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -16,3 +16,5 @@ long. Workers that share one name, and outnumber its crashes, have no share for 
 
 **Test.** `TestRestartsAfterStaggeredCrashesLimitTheShareOfANewWorker`. Its case "one name with drains", and the case with new names of
 `TestDrainEarlyInACrashLoopGivesNoShardToADeadSession`, are expected failures.
+
+**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

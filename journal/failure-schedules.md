@@ -11,7 +11,7 @@ The measure is the time for which a shard is unserved although some worker could
 go test ./internal/core/planner -v -run RandomFaults -planner.schedules 2000
 ```
 
-**The present policy.** Every shard was served at the end of every schedule. A schedule counts in the row of each of its faults.
+**The policy of blame.** Every shard was served at the end of every schedule. A schedule counts in the row of each of its faults.
 
 | Fault | Schedules | Unserved shard-seconds | Unserved part of a schedule: mean; p99; maximum | Grants |
 |---|---|---|---|---|
@@ -26,4 +26,4 @@ go test ./internal/core/planner -v -run RandomFaults -planner.schedules 2000
 | A new worker | 490 | 23,964 | 0.78; 6.7; 10.5% | 9,756 |
 | A resize | 495 | 36,841 | 1.06; 12.0; 15.4% | 11,129 |
 
-Half of the unserved time is in the schedules with a crash loop. A policy of backoffs without blame has not been built yet, and its workers will need a report of success in this model.
+Half of the unserved time is in the schedules with a crash loop. [failure-backoff](failure-backoff.md) has the policy that replaced this one.

@@ -42,9 +42,9 @@ type Shard struct {
 // Fence returns the option that makes a write conditional on this ownership.
 func (s Shard) Fence() client.WriteOption { return client.IfSequencer(s.Path, s.Sequencer) }
 
-// ReportFailure logs cause and shows it to the cell's operators. The cell moves the shard if a worker that is not
-// failing can take it, and prefers other workers to this one for at least a minute. A shard that fails on three
-// workers counts against none of them, and is retried with a backoff.
+// ReportFailure logs cause and shows it to the cell's operators. The cell moves the shard once another worker has
+// prepared it, and prefers other workers to this one for at least a minute. A shard that fails on two workers counts
+// against neither, and moves after a backoff. Until then the handler is called again if it returns.
 //
 // It waits until the cell accepts the report or ctx ends, so give ctx a timeout if the handler is to retry afterwards.
 func (s Shard) ReportFailure(ctx context.Context, cause error) error {

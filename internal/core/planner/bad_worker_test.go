@@ -17,7 +17,6 @@ import (
 
 // runWithReports is runFor while the workers repeat the reports of the shards on which they fail.
 func (f *fleet) runWithReports(workers []*worker, duration time.Duration) {
-	const reportInterval = 30 * time.Second
 	for ; duration > 0; duration -= reportInterval {
 		for _, w := range workers {
 			for _, grant := range f.listGrants(w) {
@@ -45,7 +44,7 @@ func TestGoodShardIsNotExchangedForABadOneWithABadWorker(t *testing.T) {
 	}
 }
 
-func TestRetriesOfABlamedShardLeaveTheLeastLoadedWorker(t *testing.T) {
+func TestRetriesOfAFailingShardLeaveTheLeastLoadedWorker(t *testing.T) {
 	f := newFleet(t, "shard_count:3")
 	f.changeGroup("SET_COSTS costs{index:0 cost:5} costs{index:1 cost:5}")
 	workers := f.start(3)
@@ -55,7 +54,7 @@ func TestRetriesOfABlamedShardLeaveTheLeastLoadedWorker(t *testing.T) {
 	}
 	f.reportFailures(badWorker)
 	f.runFor(8 * time.Second)
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 1, f.countShardsInBackoff())
 	isRepaired = true
 	f.runWithReports(workers, 15*time.Minute)
 	require.Zero(t, f.getInfo().UnservedCount)
@@ -112,30 +111,19 @@ func TestDrainAfterAnOutageMovesNoShardOfOtherWorkers(t *testing.T) {
 
 func TestRetriesOfAShardThatFailsSlowlyMoveNoOtherShard(t *testing.T) {
 	f := newFleet(t, "shard_count:6")
-	workers := f.start(3)
-	failShard := func() {
-		owner := f.workers[f.owners[0]]
-		f.executeAs(owner, "report_shard_failure", fmt.Sprint("sequencer:", f.listGrants(owner)[0].Sequencer))
-		f.runFor(time.Second)
+	for range f.start(3) {
+		f.failShardUntilItMoves(0)
 	}
-	for range workers {
-		failShard()
-	}
-	require.Equal(t, 1, f.countShardsAtFault())
 	f.takeGrantCount()
 	for range 10 {
-		for stepCount := 0; f.owners[0] == 0; stepCount++ {
-			require.Less(t, stepCount, 1000)
-			f.runFor(clockStep)
-		}
 		f.runFor(20 * time.Second)
-		failShard()
+		f.failShardUntilItMoves(0)
 	}
 	require.Equal(t, 10, f.grantCounts[0])
-	knownissue.ExpectFailure(t, "handlers-4", len(f.grantCounts) == 1)
+	require.Len(t, f.grantCounts, 1)
 }
 
-// The failures of a blamed shard count against no worker, so its retries return to the bad ones, which have the lowest load.
+// The bad workers have the lowest load, and the failures of a shard in its backoff count against none of them.
 func TestRepairedShardIsServedSoonBesideIdleBadWorkers(t *testing.T) {
 	f := newFleet(t, "shard_count:2")
 	workers := f.start(6)
@@ -145,11 +133,11 @@ func TestRepairedShardIsServedSoonBesideIdleBadWorkers(t *testing.T) {
 	}
 	f.reportFailures(f.workers[f.owners[0]])
 	f.runFor(8 * time.Second)
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 1, f.countShardsInBackoff())
 	isRepaired = true
 	f.runWithReports(workers, 3*time.Minute)
 	require.Equal(t, healthyWorker.id, f.owners[1])
-	knownissue.ExpectFailure(t, "rebalancing-1", f.owners[0] == healthyWorker.id)
+	require.Equal(t, healthyWorker.id, f.owners[0])
 }
 
 func TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo(t *testing.T) {
@@ -168,10 +156,10 @@ func TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo(t *testing.T) {
 	f.reportFailures(badWorker)
 	f.runWithReports(workers, 15*time.Minute)
 	require.GreaterOrEqual(t, healthyWorker.shardCount, 4)
-	knownissue.ExpectFailure(t, "rebalancing-2", f.owners[goodIndex] == healthyWorker.id)
+	require.Equal(t, healthyWorker.id, f.owners[goodIndex])
 }
 
-// The bad worker's former shards notice the outage first, and are blamed. That withdraws its failures.
+// The bad worker's former shards notice the outage first. Their second failures end its backoff.
 func TestBadWorkerStaysFailingAtTheStartOfAnOutage(t *testing.T) {
 	f := newFleet(t, "shard_count:12")
 	badWorker := f.start(3)[1]
@@ -180,10 +168,7 @@ func TestBadWorkerStaysFailingAtTheStartOfAnOutage(t *testing.T) {
 	f.runFor(12 * time.Second)
 	require.Zero(t, badWorker.shardCount)
 	failShard := func(index uint32) {
-		owner := f.workers[f.owners[index]]
-		grants := f.listGrants(owner)
-		grant := grants[slices.IndexFunc(grants, func(grant *wire.ShardGrant) bool { return grant.Index == index })]
-		f.executeAs(owner, "report_shard_failure", fmt.Sprintf("index:%d sequencer:%d", index, grant.Sequencer))
+		f.failShard(index)
 		f.runFor(clockStep)
 	}
 	for _, grant := range formerGrants {
@@ -193,7 +178,7 @@ func TestBadWorkerStaysFailingAtTheStartOfAnOutage(t *testing.T) {
 	for _, index := range slices.Sorted(maps.Keys(f.owners)) {
 		failShard(index)
 	}
-	knownissue.ExpectFailure(t, "handovers-1", badWorker.shardCount <= 1)
+	require.LessOrEqual(t, badWorker.shardCount, 1)
 }
 
 func TestResizeAfterAnOutageMovesNoServedShard(t *testing.T) {
@@ -206,7 +191,7 @@ func TestResizeAfterAnOutageMovesNoServedShard(t *testing.T) {
 	f.changeGroup("CONFIGURE settings{shard_count:32}")
 	f.runFor(10 * time.Second)
 	require.Len(t, f.owners, 32)
-	knownissue.ExpectFailure(t, "handovers-2", f.takeGrantCount() == 2)
+	require.Equal(t, 2, f.takeGrantCount())
 }
 
 func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
@@ -258,30 +243,40 @@ func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
 	}
 }
 
-// The retries of a blamed shard go only to the worker of its pin, and their failures count against no worker.
-func TestRepairedShardLeavesTheBadWorkerOfItsPin(t *testing.T) {
+// runPinnedFailure pins the only shard of w0, which then fails on the workers for which fails is true.
+func runPinnedFailure(t *testing.T, fails func(isTarget, isPinned bool, elapsed time.Duration) bool) (*fleet, uint32) {
+	t.Helper()
 	f := newFleet(t, "shard_count:3")
 	workers := f.start(3)
-	badWorker, isRepaired := workers[0], false
-	pinnedIndex := f.listGrants(badWorker)[0].Index
+	pinnedIndex, startedAt := f.listGrants(workers[0])[0].Index, f.machine.Position().LeaseClock
 	f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w0"`, pinnedIndex))
 	for _, w := range workers {
-		w.fails = func(index uint32) bool { return w == badWorker || index == pinnedIndex && !isRepaired }
+		w.fails = func(index uint32) bool {
+			return fails(w == workers[0], index == pinnedIndex, f.machine.Position().LeaseClock-startedAt)
+		}
 	}
-	f.reportFailures(badWorker)
-	f.runFor(8 * time.Second)
-	require.Equal(t, 1, f.countShardsAtFault())
-	isRepaired = true
-	f.runWithReports(workers, 15*time.Minute)
+	f.reportFailures(workers[0])
+	f.runFor(15 * time.Minute)
+	return f, pinnedIndex
+}
+
+// A pin keeps a failing shard off the other workers, so the cell cannot learn that the shard is repaired and that the
+// worker of the pin is bad. The history in which only the shard is bad has the same log.
+func TestRepairedShardLeavesTheBadWorkerOfItsPin(t *testing.T) {
+	f, pinnedIndex := runPinnedFailure(t, func(isTarget, isPinned bool, elapsed time.Duration) bool {
+		return isTarget || isPinned && elapsed < 8*time.Second
+	})
+	withBadShard, _ := runPinnedFailure(t, func(_, isPinned bool, _ time.Duration) bool { return isPinned })
+	f.requireEqualLogs(withBadShard)
 	isServed := f.getInfo().UnservedCount == 0
 
 	f.changeGroup(fmt.Sprint("UNPIN index:", pinnedIndex))
-	f.runWithReports(workers, 15*time.Minute)
+	f.runFor(15 * time.Minute)
 	require.Zero(t, f.getInfo().UnservedCount)
 	knownissue.ExpectFailure(t, "fleets-3", isServed)
 }
 
-func TestPinKeepsABlamedShardOffOtherWorkers(t *testing.T) {
+func TestPinKeepsAFailingShardOffOtherWorkers(t *testing.T) {
 	f := newFleet(t, "shard_count:3")
 	workers := f.start(3)
 	badIndex := f.listGrants(workers[0])[0].Index
@@ -291,7 +286,7 @@ func TestPinKeepsABlamedShardOffOtherWorkers(t *testing.T) {
 	}
 	f.reportFailures(workers[0])
 	f.runFor(8 * time.Second)
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 1, f.countShardsInBackoff())
 	for _, w := range workers[1:] {
 		w.fails = func(index uint32) bool {
 			require.NotEqual(t, badIndex, index)

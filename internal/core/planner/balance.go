@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -18,10 +19,10 @@ func (r *round) rebalance() {
 	isSettled := r.LeaseClock >= r.MembershipChangedAt+r.RebalanceDelay &&
 		!slices.ContainsFunc(r.workers, func(w worker) bool { return w.IsUnresponsive && w.ClaimCount > 0 })
 	for index := range r.workers {
-		// A preparation does not show that handlers have stopped failing, so one shard tests that.
 		w := &r.workers[index]
-		hasRecentlyFailed := w.FailingUntil != 0 && r.LeaseClock < w.FailingUntil+maxRebalancePeriods*r.RebalanceDelay
-		if hasRecentlyFailed && !w.HasFailedOnlyToPrepare && !w.isProven() {
+		w.load -= w.retriedLoad // No later step uses the load.
+		// A preparation does not show that handlers have stopped failing, so one shard tests that.
+		if w.isOnProbation && !w.HasFailedOnlyToPrepare && !w.isProven() {
 			w.capacity = min(w.capacity, 1-w.shardCount)
 		}
 	}
@@ -37,16 +38,18 @@ func (r *round) rebalance() {
 // newDonorHeap returns copies of the workers, because a worker can be in both heaps, and its load changes in only one
 // role.
 func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
-	for _, index := range r.irregularIndexes {
-		if s := r.getShard(index); r.hasFailed(s) && !r.decided.contains(index) && !s.HasExternalClaim {
-			r.findWorker(s.Owner).hasFailedShard = true
-		}
-	}
 	var donors []worker
 	for index := range r.workers {
-		if w := &r.workers[index]; w.health <= failing && !w.isRetrying && improvesBalance(w, bestReceiver, 1) {
-			donors = append(donors, *w)
+		w := &r.workers[index]
+		if w.health > failing || !improvesBalance(w, bestReceiver, 1) {
+			continue
 		}
+		if w.hasFailureRecords { // Those shards are given last, because the receiver may be where they have failed.
+			w.candidates = slices.SortedStableFunc(slices.Values(w.candidates), func(a, b uint32) int {
+				return cmp.Compare(r.getShard(b).Failure.ExpiresAt, r.getShard(a).Failure.ExpiresAt)
+			})
+		}
+		donors = append(donors, *w)
 	}
 	return newWorkerHeap(donors, getDonorPriority, func(*worker) bool { return true })
 }
@@ -59,14 +62,9 @@ func (r *round) balance(donors, receivers *workerHeap) {
 			return
 		}
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
-			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !r.needsProvenReceiver(s)) &&
-				(!receiver.HasFailedOnlyToPrepare || !slices.Contains(s.Failure.Suspects[:], receiver.SessionID))
-			// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker
-			// that may be bad.
-			canGive := !donor.hasFailedShard || r.hasFailed(s)
 			// The release of a shard that the donor has prepared would grant it to a receiver that has not.
-			canGive = canGive && s.Preparation.Revision == 0
-			return canGive && canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
+			return s.Owner != receiver.SessionID && s.Preparation.Revision == 0 && !r.isUnconfirmed(s) &&
+				improvesBalance(donor, receiver, s.getCost())
 		})
 		if !found {
 			continue

@@ -2,9 +2,24 @@ package planner
 
 import (
 	"math/rand/v2"
-	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A shard that has failed stays with its owner, which retries it, until another worker has prepared it. Workers report
+// no recovery, so the shard is unconfirmed until its failures have expired.
+
+const (
+	// maxReportAge is the interval at which a worker repeats a report. After it, the shard has probably recovered.
+	maxReportAge = 30 * time.Second
+	// maxFreshReportAge replaces maxReportAge for a receiver that has failed too, and may have recovered with the shard.
+	maxFreshReportAge = 5 * time.Second
+	// For probationPeriod after its backoff, a worker gets one shard until it is proven. That shard proves nothing for
+	// trialPeriod.
+	probationPeriod, trialPeriod = time.Minute, 30 * time.Second
+	// minRetryLoadLimit lets a proven worker take a retry even in a group with far more workers than shards.
+	minRetryLoadLimit = 2
 )
 
 // hasFailed reports whether the owner of s has reported that it cannot serve s, and has not been asked to release it.
@@ -12,103 +27,93 @@ func (r *round) hasFailed(s *shard) bool {
 	return s.IsFailed && s.needsRevocation() && r.LeaseClock < s.FailedUntil
 }
 
-// isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet
-// recovered.
-func (r *round) isFailing(s *shard) bool {
-	return s.Failure.Backoff != 0 && !s.Failure.HasRecovered(r.LeaseClock)
+// getReportAge takes a shard with IsFailed. A report counts from the end of the backoff, because a handler may report
+// only once and then wait for its revocation. The age is negative until then.
+func (r *round) getReportAge(s *shard) time.Duration {
+	return r.LeaseClock - max(s.GetReportedAt(), s.Failure.RetryAt)
 }
 
-// isInBackoff reports whether s is failing, and must stay without an owner for now.
+// isUnconfirmed reports whether s has recently failed on any worker, so that a further failure would be no surprise.
+func (r *round) isUnconfirmed(s *shard) bool {
+	isWorker := func(sessionID uint64) bool { return r.findWorker(sessionID).SessionID != 0 }
+	return r.hasFailed(s) || s.Failure.IsCurrent(r.LeaseClock, isWorker)
+}
+
+// getRetriedLoad returns the cost of s if it is likely to move again, and otherwise 0. Balancing ignores that cost, so
+// that the retries of one shard move no other.
+func (r *round) getRetriedLoad(s *shard) int {
+	if r.hasFailed(s) || s.Failure.Backoff != 0 && r.isUnconfirmed(s) {
+		return s.getCost()
+	}
+	return 0
+}
+
+// isInBackoff reports whether s has no assignee, and must not get one for now.
 func (r *round) isInBackoff(s *shard) bool {
 	return r.LeaseClock < s.Failure.RetryAt && s.getAssignee() == 0
 }
 
-// isSuspect reports whether an element of Failure.Suspects still counts.
-func (r *round) isSuspect(sessionID uint64) bool {
-	return sessionID != 0 && r.findWorker(sessionID).SessionID != 0
-}
-
-// hasCurrentReport reports whether s has a recent failure that its next owner is likely to repeat.
-func (r *round) hasCurrentReport(s *shard) bool {
-	isEvidence := func(sessionID uint64) bool { return sessionID != r.BadWorkerID && r.isSuspect(sessionID) }
-	return r.LeaseClock < s.Failure.GetReportExpiry() &&
-		(r.isFailing(s) || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
-}
-
-// needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
-func (r *round) needsProvenReceiver(s *shard) bool {
-	return !slices.ContainsFunc(s.Failure.Suspects[:], func(sessionID uint64) bool { return !r.isSuspect(sessionID) })
-}
-
-// chooseRetryReceiver returns best, or exchanges it for one of receivers whose load is about as low. The choice differs
-// between the retries of a failing shard, because best usually is a worker that has just lost it. At the longest
-// backoff any load qualifies, because the least loaded workers may all be bad, and no failure of this shard counts
-// against them.
-func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *workerHeap) *worker {
-	s := r.getShard(index)
-	draw := rand.NewPCG(uint64(s.Failure.RetryAt), uint64(index)).Uint64()
-	receivers.push(best)
-	return receivers.removeNext(draw, func(w *worker) bool {
-		isAsGood := w.getRank() == best.getRank() &&
-			(s.Failure.HasMaxBackoff() || !improvesBalance(w, best, s.getCost()))
-		return isAsGood && w.capacity > 0 && w.SessionID != s.Owner
-	})
-}
-
-// suspendFailing takes the shards that are failing themselves from the owners on which they have failed.
-func (r *round) suspendFailing() {
-	for _, index := range r.irregularIndexes {
-		s := r.getShard(index)
-		if r.isFailing(s) && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
-			r.move(index, r.findWorker(s.getAssignee()), nil, wire.Event_SHARD_FAILED)
-		}
-	}
-}
-
-// moveFailed tries each failed shard on another worker.
-//
-// In a small group, a few bad shards can make every worker failing. A failing worker that serves another shard is
-// therefore tried too, once the rebalance delay has given it time to report all its failures. Nothing moves while every
-// worker fails all its shards, as during the outage of a service that they all need.
+// moveFailed tries each failed shard whose backoff has ended on another worker, if the window of one has room.
 func (r *round) moveFailed() {
+	r.moveFailedFor(wire.Event_SHARD_FAILED, 0)
+	r.moveFailedFor(wire.Event_SHARD_RETRIED, minRetryLoadLimit)
+}
+
+// moveFailedFor is moveFailed for the shards with reason. It raises each maxPreferredLoad to minLoadLimit.
+func (r *round) moveFailedFor(reason wire.Event_Cause, minLoadLimit int) {
+	getLimit := func(w *worker) int { return max(w.maxPreferredLoad, minLoadLimit) }
+	getPriority := func(w *worker) priority { return newFailureReceiverPriority(w, getLimit(w)) }
+	hasRoom := func(w *worker) bool { return w.getRank(getLimit(w)) <= failing && w.hasRoomInWindow() }
 	var receivers *workerHeap
 	var moved []*shard
 	for _, index := range r.irregularIndexes {
 		s := r.getShard(index)
-		if !r.hasFailed(s) || s.HasExternalClaim || s.isPreparing() || !r.canMove(index) {
+		reportAge := r.getReportAge(s)
+		if !s.IsFailed || !s.needsRevocation() || reportAge < 0 || reportAge >= maxReportAge || s.HasExternalClaim ||
+			s.isPreparing() || getFailureReason(s) != reason || !r.canMove(index) {
 			continue
 		}
 		if receivers == nil {
-			receivers = newWorkerHeap(r.workers, getFailureReceiverPriority, func(w *worker) bool {
-				return w.health == healthy || w.health == failing && w.isProven()
-			})
+			receivers = newWorkerHeap(r.workers, getPriority, hasRoom)
 		}
-		receiver := r.popReceiverExcept(receivers, func(w *worker) bool {
-			return w.SessionID == s.Owner || w.IsFailing && slices.Contains(s.Failure.Suspects[:], w.SessionID)
-		})
-		if r.canTakeFailedShard(receiver, s) {
+		receiver := r.popRetryReceiver(receivers, index)
+		// Without a record, which the state limits, the shard would have no backoff between failing workers.
+		if receiver != nil && (!receiver.hasWindow() || reportAge < maxFreshReportAge && s.Failure.ExpiresAt != 0) {
 			moved = append(moved, s)
-			r.assign(index, receiver, wire.Event_SHARD_FAILED)
+			r.assign(index, receiver, reason)
 		}
-		receivers.push(receiver)
+		if receiver != nil && hasRoom(receiver) {
+			receivers.push(receiver)
+		}
 	}
 	// An owner may be in receivers, so its load changes only after the last use of that heap.
 	for _, s := range moved {
-		r.findWorker(s.Owner).removeShard(s)
+		r.removeShard(r.findWorker(s.Owner), s)
 	}
 }
 
-// canTakeFailedShard lets a worker that has recovered since the last report of s wait for the next, because s may have
-// recovered with it.
-func (r *round) canTakeFailedShard(receiver *worker, s *shard) bool {
-	if receiver == nil || s.Failure.ExpiresAt != 0 && s.Failure.GetReportedAt() < receiver.recoveredAt {
-		return false
+func getFailureReason(s *shard) wire.Event_Cause {
+	if s.Failure.Backoff != 0 {
+		return wire.Event_SHARD_RETRIED
 	}
-	worstRank := healthy
-	if s.Failure.ExpiresAt != 0 && r.LeaseClock >= s.Failure.StartedAt+r.RebalanceDelay {
-		worstRank = failing
+	return wire.Event_SHARD_FAILED
+}
+
+// popRetryReceiver is popReceiver without the worker on which the shard failed last. The retries of a shard go to a
+// random one of the best workers, so that they do not alternate between two. At the longest backoff any load qualifies.
+func (r *round) popRetryReceiver(receivers *workerHeap, index uint32) *worker {
+	s := r.getShard(index)
+	hasFailedOn := func(w *worker) bool { return w.SessionID == s.Owner || w.SessionID == s.Failure.GetWorkerID() }
+	best := r.popReceiverExcept(receivers, hasFailedOn)
+	if best == nil || s.Failure.Backoff == 0 {
+		return best
 	}
-	return receiver.getRank() <= worstRank
+	bestClass := receivers.getPriority(best).class
+	receivers.push(best)
+	return receivers.removeNext(rand.NewPCG(uint64(s.Failure.RetryAt), uint64(index)).Uint64(), func(w *worker) bool {
+		return receivers.getPriority(w).class == bestClass && w.capacity > 0 && !hasFailedOn(w) &&
+			(s.Failure.HasMaxBackoff() || !improvesBalance(w, best, s.getCost()))
+	})
 }
 
 func (r *round) forgetFailures() {

@@ -9,8 +9,10 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
+
+// trialPeriod is for how long after its backoff a worker has only one shard.
+const trialPeriod = 30 * time.Second
 
 func TestWorkerInACrashLoopLosesItsShards(t *testing.T) {
 	for name, fields := range map[string]string{
@@ -72,11 +74,6 @@ func TestDrainEarlyInACrashLoopGivesNoShardToADeadSession(t *testing.T) {
 		}
 		f.executeAs(workers[0], "leave_group", "")
 		f.runFor(3 * time.Second)
-		if fields == `host:"looping"` {
-			// Until they miss a renewal, these sessions equal 15 healthy workers that start on the host of one crash.
-			knownissue.ExpectFailure(t, "waits-3", workers[1].shardCount+workers[2].shardCount == 30)
-			continue
-		}
 		f.requireBalance(workers[1:]...)
 	}
 }
@@ -199,7 +196,7 @@ func TestDisabledShardHasNoOwnerAndRaisesNoCondition(t *testing.T) {
 }
 
 // Workers that cannot prepare have the lowest load, so they are the first receivers of every move.
-func TestWorkersThatCannotPrepareGetNoShardBlamed(t *testing.T) {
+func TestWorkersThatCannotPrepareStartNoBackoffOfAShard(t *testing.T) {
 	for name, startMoves := range map[string]func(*fleet){
 		"rebalance": func(*fleet) {},
 		"cordon":    func(f *fleet) { f.changeGroup(`CORDON worker_name:"w0"`) },
@@ -219,13 +216,13 @@ func TestWorkersThatCannotPrepareGetNoShardBlamed(t *testing.T) {
 			require.EqualValues(t, badWorkerCount, f.getInfo().FailingWorkerCount)
 			require.Equal(t, make([]int, badWorkerCount), countShards(badWorkers...))
 			require.Equal(t, name == "cordon", workers[0].shardCount == 0)
-			require.Zero(t, f.countShardsAtFault())
+			require.Zero(t, f.countShardsInBackoff())
 		})
 	}
 }
 
-// countShardsAtFault counts the shards whose failures count against themselves.
-func (f *fleet) countShardsAtFault() (shardCount int) {
+// countShardsInBackoff counts the shards that have failed on a second worker.
+func (f *fleet) countShardsInBackoff() (shardCount int) {
 	view := state.GroupView{GroupVersion: state.GroupVersion{Path: groupPath}}
 	f.machine.UpdateGroupView(&view, func(_ uint32, shard state.ShardView) {
 		if shard.Failure.Backoff != 0 {
@@ -284,7 +281,7 @@ func (f *fleet) runPartialOutage() (workers []*worker) {
 		workers = append(workers, w)
 	}
 	f.runFor(settleTime)
-	require.Equal(f.tb, 21, f.countShardsAtFault())
+	require.Equal(f.tb, 21, f.countShardsInBackoff())
 	isRepaired = true
 	f.runFor(settleTime)
 	return workers
@@ -312,7 +309,7 @@ func TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard(t *testing.T) {
 	f.runFor(time.Minute + settleTime)
 	require.Equal(t, 1, failureCount)
 	workers[0].fails = nil
-	f.runFor(2 * time.Minute)
+	f.runFor(2*time.Minute + trialPeriod)
 	f.requireBalance(workers...)
 }
 
@@ -326,7 +323,7 @@ func TestRecoveredWorkerGetsItsShareAlthoughItsFirstMoveIsStuck(t *testing.T) {
 	require.GreaterOrEqual(t, workers[0].shardCount, 7)
 }
 
-func TestBadWorkerGetsNoRecoveredShardBlamed(t *testing.T) {
+func TestBadWorkerStartsNoBackoffOfARecoveredShard(t *testing.T) {
 	f := newFleet(t, "shard_count:24")
 	workers := f.runPartialOutage()
 	f.runFor(time.Minute)
@@ -337,23 +334,13 @@ func TestBadWorkerGetsNoRecoveredShardBlamed(t *testing.T) {
 	f.requireBalance(workers...)
 }
 
-func TestShardThatFailsSlowlyStaysAtFault(t *testing.T) {
+func TestShardThatFailsSlowlyStaysInItsBackoff(t *testing.T) {
 	f := newFleet(t, "shard_count:12")
 	f.start(3)
 	for failureCount := 1; failureCount <= 9; failureCount++ {
-		for stepCount := 0; f.owners[0] == 0; stepCount++ {
-			require.Less(t, stepCount, 1000)
-			f.runFor(clockStep)
-		}
 		f.runFor(25 * time.Second)
-		owner := f.workers[f.owners[0]]
-		for _, grant := range f.listGrants(owner) {
-			if grant.Index == 0 {
-				f.executeAs(owner, "report_shard_failure", fmt.Sprint("sequencer:", grant.Sequencer))
-			}
-		}
-		f.runFor(time.Second)
-		require.Equal(t, failureCount >= 3, f.getInfo().FailingWorkerCount == 0, "failure %d", failureCount)
+		f.failShardUntilItMoves(0)
+		require.Equal(t, failureCount >= 2, f.getInfo().FailingWorkerCount == 0, "failure %d", failureCount)
 	}
 }
 
@@ -390,11 +377,6 @@ func TestRestartsAfterStaggeredCrashesLimitTheShareOfANewWorker(t *testing.T) {
 			added := f.join(`name:"added"`)
 			f.runFor(3 * time.Second)
 			require.Len(t, f.owners, 119)
-			if test.field == "name" && test.drainsFirst {
-				// Four starts after one crash under their name are taken for a crash loop.
-				knownissue.ExpectFailure(t, "workers-2", added.shardCount <= 4*7)
-				return
-			}
 			require.Equal(t, 4*7, added.shardCount)
 		})
 	}

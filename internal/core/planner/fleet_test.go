@@ -56,12 +56,21 @@ type worker struct {
 	preparations map[uint32]preparation
 	// prepareFailure, unless it is empty, is the failure in those answers.
 	prepareFailure string
-	// The worker reports a failure for each of its new grants for which fails is true.
-	fails        func(index uint32) bool
-	failedGrants []*wire.ShardGrant
+	// The worker reports a failure for each of its new grants for which fails is true, and repeats that every
+	// reportInterval while it is. dueReports is by index.
+	fails      func(index uint32) bool
+	dueReports map[uint32]dueReport
 	// The preparation of a shard for which isUnloadable is true fails at once.
 	isUnloadable func(index uint32) bool
 }
+
+type dueReport struct {
+	sequencer uint64
+	dueAt     time.Duration
+}
+
+// reportInterval is the interval at which the clients repeat the report of a failure.
+const reportInterval = 30 * time.Second
 
 type preparation struct {
 	revision  uint64
@@ -114,11 +123,12 @@ func (f *fleet) apply(body *logwire.Entry) state.Output {
 			f.owners[index] = event.SessionId
 			f.grantCounts[index]++
 			w.shardCount++
-			if w.fails != nil && w.fails(index) {
-				w.failedGrants = append(w.failedGrants, &wire.ShardGrant{Index: index, Sequencer: event.Sequencer})
+			if w.fails != nil {
+				w.dueReports[index] = dueReport{sequencer: event.Sequencer}
 			}
 		case wire.Event_LOCK_RELEASED:
 			delete(f.owners, index)
+			delete(w.dueReports, index)
 			w.shardCount--
 			f.releaseCauses[index] = event.Cause
 			if !slices.ContainsFunc(events[position+1:], func(next *wire.Event) bool { return next.Path == event.Path && next.Sequencer != 0 }) {
@@ -167,7 +177,8 @@ func (f *fleet) changeGroup(text string) { f.execute(`change_group{path:"/g" act
 func (f *fleet) getInfo() *wire.GroupInfo { return f.machine.DescribeGroups()[0] }
 
 func (f *fleet) addSession() *worker {
-	w := &worker{id: f.execute("create_session{}").GetSession().Id, preparations: map[uint32]preparation{}}
+	w := &worker{id: f.execute("create_session{}").GetSession().Id}
+	w.preparations, w.dueReports = map[uint32]preparation{}, map[uint32]dueReport{}
 	f.workers[w.id] = w
 	return w
 }
@@ -190,7 +201,30 @@ func (f *fleet) start(workerCount int) (workers []*worker) {
 
 func (f *fleet) reportFailures(w *worker) {
 	for _, grant := range f.executeAs(w, "get_worker_shards", "").GetWorkerShards().Grants {
-		f.executeAs(w, "report_shard_failure", prototext.Format(&wire.ShardGrant{Index: grant.Index, Sequencer: grant.Sequencer}))
+		f.reportFailure(w, grant)
+	}
+}
+
+func (f *fleet) reportFailure(w *worker, grant *wire.ShardGrant) {
+	f.executeAs(w, "report_shard_failure", fmt.Sprintf("index:%d sequencer:%d", grant.Index, grant.Sequencer))
+	w.dueReports[grant.Index] = dueReport{grant.Sequencer, f.machine.Position().LeaseClock + reportInterval}
+}
+
+// failShard makes the owner of a shard report a failure.
+func (f *fleet) failShard(index uint32) {
+	owner := f.workers[f.owners[index]]
+	grants := f.listGrants(owner)
+	f.reportFailure(owner, grants[slices.IndexFunc(grants, func(g *wire.ShardGrant) bool { return g.Index == index })])
+}
+
+// failShardUntilItMoves repeats failShard at the interval of the clients.
+func (f *fleet) failShardUntilItMoves(index uint32) {
+	for elapsed, ownerID := time.Duration(0), f.owners[index]; f.owners[index] == ownerID; elapsed += clockStep {
+		require.LessOrEqual(f.tb, elapsed, time.Minute)
+		if elapsed%reportInterval == 0 {
+			f.failShard(index)
+		}
+		f.runFor(clockStep)
 	}
 }
 
@@ -213,6 +247,7 @@ func (f *fleet) settle() {
 	for entryCount := 0; entryCount != len(f.log); {
 		entryCount = len(f.log)
 		for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
+			require.Less(f.tb, len(f.log)-entryCount, 100_000, "the planner does not come to an end")
 			if f.submit(requests[0]).Error != nil {
 				f.refusalCount++
 				require.Less(f.tb, f.refusalCount, 10_000, "the planner repeats a refused command")
@@ -231,10 +266,14 @@ func (f *fleet) settle() {
 
 // sendReports reports the failures and the complete preparations of w.
 func (f *fleet) sendReports(w *worker) {
-	failed := w.failedGrants
-	w.failedGrants = nil
-	for _, grant := range failed {
-		f.executeAs(w, "report_shard_failure", prototext.Format(grant))
+	for _, index := range slices.Sorted(maps.Keys(w.dueReports)) {
+		switch report := w.dueReports[index]; {
+		case f.machine.Position().LeaseClock < report.dueAt:
+		case w.fails != nil && w.fails(index):
+			f.reportFailure(w, &wire.ShardGrant{Index: index, Sequencer: report.sequencer})
+		default:
+			delete(w.dueReports, index)
+		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(w.preparations)) {
 		if p := w.preparations[index]; w.isUnloadable != nil && w.isUnloadable(index) {

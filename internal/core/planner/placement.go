@@ -53,7 +53,7 @@ func (r *round) applyPin(index uint32, target *worker) {
 	s := r.getShard(index)
 	assignee := r.findWorker(s.getAssignee())
 	switch {
-	case s.Owner == target.SessionID && r.hasFailed(s):
+	case s.Owner == target.SessionID && r.hasFailed(s) && s.Failure.Backoff == 0:
 		return
 	case assignee == target:
 	case s.Owner == target.SessionID && s.isPreparing():
@@ -97,12 +97,7 @@ func (r *round) assignUnowned() {
 		if r.isWithholding {
 			return
 		}
-		reason := wire.Event_SHARD_UNOWNED
-		if r.isFailing(s) {
-			receiver, reason = r.chooseRetryReceiver(index, receiver, receivers), wire.Event_SHARD_RETRIED
-			receiver.isRetrying = true
-		}
-		r.assign(index, receiver, reason)
+		r.assign(index, receiver, wire.Event_SHARD_UNOWNED)
 		receivers.push(receiver)
 	}
 }
@@ -138,8 +133,8 @@ func (r *round) queueBehindExternalHolders() {
 // evictIneligible takes every shard from the workers that are leaving or cordoned, even if no other can take it.
 func (r *round) evictIneligible() {
 	r.evictSelected(func(index uint32) bool {
-		return r.irregular.contains(index) && r.needsProvenReceiver(r.getShard(index))
-	}, getFailureReceiverPriority)
+		return r.irregular.contains(index) && r.isUnconfirmed(r.getShard(index))
+	}, func(w *worker) priority { return newFailureReceiverPriority(w, w.maxDrainedLoad) })
 	r.evictSelected(func(uint32) bool { return true }, getDrainReceiverPriority)
 }
 

@@ -207,6 +207,8 @@ func TestFailingWorkerIsAvoidedForADoublingTime(t *testing.T) {
 		f.requireBalance(workers[1:]...)
 		require.Equal(t, []string{"shard_handlers_failing"}, f.listConditions())
 		f.runFor(clockStep)
+		require.Equal(t, 1, workers[0].shardCount)
+		f.runFor(trialPeriod)
 		f.requireBalance(workers...)
 	}
 }
@@ -443,7 +445,7 @@ func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
 		for f.runFor(settleTime); f.getInfo().FailingWorkerCount+f.getInfo().PreparingCount > 0; {
 			f.runFor(settleTime)
 		}
-		f.runFor(settleTime)
+		f.runFor(settleTime + trialPeriod)
 		f.requireBalance(workers...)
 		require.Zero(t, f.refusalCount, "seed %d", seed)
 		require.NoError(t, f.machine.VerifyRecords(func(_, _ []byte) error { return nil }))

@@ -8,13 +8,19 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// needsPreparation reports whether the owner of s is to keep it until receiver has prepared. It need not if it does
-// not serve s. It must not if the preparation is expected to fail, because the move may be one that cannot be omitted.
-// A move for balance or for a pin can always wait.
+// needsPreparation reports whether the owner of s is to keep it until receiver has prepared. A move that cannot be
+// omitted must not wait for a preparation that is expected to fail.
 func (r *round) needsPreparation(s *shard, receiver *worker, reason wire.Event_Cause) bool {
-	canWait := reason == wire.Event_REBALANCE || reason == wire.Event_SHARD_PINNED
-	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy &&
-		(canWait || !r.hasFailed(s) && !r.isFailing(s))
+	if r.failedShardCount > int(r.GetMoveLimit()) && r.hasFailed(s) && r.getReportAge(s) < maxFreshReportAge {
+		return false // The limit of concurrent moves would keep the other failed shards waiting for this preparation.
+	}
+	canWait := reason == wire.Event_REBALANCE || reason == wire.Event_SHARD_PINNED || isFailureReason(reason)
+	isLikelyToFail := receiver.health != healthy || s.Failure.HasFailedThreeTimes() && r.isUnconfirmed(s)
+	return receiver.Prepares && s.needsRevocation() && (canWait || !isLikelyToFail)
+}
+
+func isFailureReason(reason wire.Event_Cause) bool {
+	return reason == wire.Event_SHARD_FAILED || reason == wire.Event_SHARD_RETRIED
 }
 
 // canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does
@@ -24,7 +30,7 @@ func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
 		return false
 	}
 	canWait := s.Preparation.Reason == wire.Event_REBALANCE && owner.health <= failing
-	return w.health == healthy ||
+	return w.health == healthy || w.health == failing && w.isProven() && isFailureReason(s.Preparation.Reason) ||
 		canWait && w.health == failing && w.IsFailing && w.HasFailedOnlyToPrepare && !w.IsInCrashBackoff
 }
 
@@ -87,8 +93,11 @@ func (r *round) revokePrepared(prepared []preparedShard) {
 // abandonPreparation leaves a shard with its owner. Neither that nor the successor may be in a heap.
 func (r *round) abandonPreparation(index uint32, action wire.ShardAssignment_Action) {
 	s := r.getShard(index)
-	r.findWorker(s.Successor).removeShard(s)
-	r.findWorker(s.Owner).addShard(s)
+	owner, successor := r.findWorker(s.Owner), r.findWorker(s.Successor)
+	r.removeShard(successor, s)
+	successor.unconfirmedCount--
+	r.addShard(owner, s)
+	owner.unconfirmedCount++ // It stays so until the next round.
 	r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: action})
 }
 
@@ -133,7 +142,7 @@ func (r *round) iterateCrashedShards() iter.Seq2[*worker, uint32] {
 			}
 			for _, index := range owner.candidates {
 				s := r.getShard(index)
-				if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
+				if !s.needsRevocation() || s.isPreparing() || r.LeaseClock < s.Failure.RetryAt || !r.canDecide(index) {
 					continue
 				}
 				if !yield(owner, index) {

@@ -20,6 +20,8 @@ type round struct {
 	assignments                      []*wire.ShardAssignment
 	// The round may make budget more assignments, start moveBudget more moves and add claimBudget more claims.
 	budget, moveBudget, claimBudget int
+	// failedShardCount counts the shards for which hasFailed is true.
+	failedShardCount int
 	// decided holds the shards that have an assignment in this round, or an effective pin.
 	decided shardSet
 	// isWithholding says that a starting group has left shards for the workers that are yet to join.
@@ -34,7 +36,7 @@ const assignmentsPerWorker = 8
 func planRound(g *group, minBudget int) []*wire.ShardAssignment {
 	r := newRound(g, minBudget)
 	for _, step := range []func(){
-		r.resolvePreparations, r.suspendFailing, r.applyPins, r.assignUnowned, r.evictIneligible, r.prepareForCrashes,
+		r.resolvePreparations, r.applyPins, r.assignUnowned, r.evictIneligible, r.prepareForCrashes,
 		r.revokeSurplus, r.moveFailed, r.enforceShardLimit, r.queueBehindExternalHolders, r.rebalance, r.forgetFailures,
 	} {
 		if stepStart := len(r.assignments); r.budget > 0 {
@@ -98,26 +100,27 @@ func newRound(g *group, minBudget int) *round {
 
 // updateAssignee records what a flagged shard shows about the health of its assignee.
 func (r *round) updateAssignee(s *shard) {
-	assignee, reportExpiry := r.findWorker(s.getAssignee()), s.Failure.GetReportExpiry()
-	switch {
-	case s.Successor != 0 || r.hasFailed(s) || r.hasCurrentReport(s):
-		assignee.unprovenCount++
-	case assignee.IsFailing && reportExpiry <= r.LeaseClock:
-		assignee.recoveredAt = max(assignee.recoveredAt, reportExpiry)
-	case assignee.IsFailing && !slices.ContainsFunc(s.Failure.Suspects[:], r.isSuspect):
-		// The report of s ceased to count when its worker left, which was no later than MembershipChangedAt.
-		assignee.recoveredAt = max(assignee.recoveredAt, r.MembershipChangedAt)
+	assignee := r.findWorker(s.getAssignee())
+	if s.Successor != 0 || r.isUnconfirmed(s) {
+		assignee.unconfirmedCount++
 	}
-	if r.LeaseClock < s.Failure.UnservedUntil {
-		assignee.isRetrying = true
+	assignee.retriedLoad += r.getRetriedLoad(s)
+	assignee.hasFailureRecords = assignee.hasFailureRecords || s.Failure.ExpiresAt != 0
+	if r.hasFailed(s) {
+		r.failedShardCount++
+		r.findWorker(s.Owner).isOnProbation = true
+		if s.Successor == 0 {
+			assignee.failedCount++
+		}
 	}
 }
 
-// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing.
+// findCrashLoops returns the hashes of the names and hosts of which a worker has stopped renewing, although it is itself
+// a restart or had only just joined.
 func (r *round) findCrashLoops() map[uint64]bool {
 	hashes := map[uint64]bool{}
 	for index := range r.Workers {
-		if w := &r.Workers[index]; w.IsInCrashBackoff && w.IsUnresponsive {
+		if w := &r.Workers[index]; w.IsUnresponsive && (w.IsInCrashBackoff || w.RenewedAt <= w.JoinedAt) {
 			hashes[w.NameHash], hashes[w.HostHash] = true, w.HostHash != 0
 		}
 	}
@@ -125,32 +128,35 @@ func (r *round) findCrashLoops() map[uint64]bool {
 }
 
 func (r *round) initializeWorkers() {
-	crashLoopHashes, restartCounts := r.findCrashLoops(), map[uint64]uint64{}
-	totalWeight, totalCost := 0, int(r.ShardCount)+r.totalExtraCost
+	crashLoopHashes := r.findCrashLoops()
+	totalWeight, establishedWeight, totalCost := 0, 0, int(r.ShardCount)+r.totalExtraCost
 	var newestJoinedAt time.Duration
 	for index := range r.workers {
 		w := &r.workers[index]
 		*w = worker{WorkerView: &r.Workers[index]}
 		w.candidates = r.sets[setKey{w.SessionID, active}]
 		w.shardCount, w.load = len(w.candidates), len(w.candidates)+r.extraCosts[w.SessionID]
+		w.isLooping = w.IsNew && (crashLoopHashes[w.NameHash] || crashLoopHashes[w.HostHash])
 		w.health, w.capacity = w.classifyHealth(), min(r.ShardLimit-w.ClaimCount, w.FreeClaimCount)
 		newestJoinedAt = max(newestJoinedAt, w.JoinedAt)
-		if !w.IsFailing {
-			w.recoveredAt = w.FailingUntil
+		if w.FailingUntil != 0 {
+			w.isOnProbation = r.LeaseClock < w.FailingUntil+probationPeriod
+			w.isInTrial = r.LeaseClock < w.FailingUntil+trialPeriod && !w.IsFailing && !w.HasFailedOnlyToPrepare
 		}
-		// The workers that start on a host after a crash need not be restarts of crashed ones, so only names are
-		// counted.
-		if w.CrashCount > 0 && w.CrashHash == w.NameHash {
-			restartCounts[w.CrashHash]++
-		}
-		if w.hasShare(crashLoopHashes, restartCounts[w.CrashHash]) {
+		// A crash loop leaves a dead session for each restart within the lease. If those had shares, the healthy
+		// workers would rank below them.
+		if w.health <= failing && !w.isLooping {
 			totalWeight += w.Weight
+			if !w.IsInCrashBackoff || !w.IsNew {
+				establishedWeight += w.Weight
+			}
 		}
 	}
 	for index := range r.workers {
 		w := &r.workers[index]
 		w.share = totalCost * w.Weight / max(totalWeight, 1)
 		w.maxPreferredLoad = max(maxPreferredShares*totalCost*w.Weight/max(totalWeight, 1), 1)
+		w.maxDrainedLoad = max(maxPreferredShares*totalCost*w.Weight/max(establishedWeight, 1), 1)
 		w.generation = uint32(min((newestJoinedAt-w.JoinedAt)/max(r.RebalanceDelay, 1), math.MaxUint32))
 	}
 }
@@ -187,8 +193,8 @@ func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) 
 		if reason == wire.Event_WORKER_UNRESPONSIVE || r.needsPreparation(s, receiver, reason) {
 			assignment.Action = wire.ShardAssignment_PREPARE
 		}
-		receiver.addShard(s)
-		receiver.unprovenCount++
+		r.addShard(receiver, s)
+		receiver.unconfirmedCount++
 		receiver.capacity--
 		r.claimBudget--
 	}
@@ -200,7 +206,7 @@ func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) 
 
 // move is assign for a shard of donor, which must be in no heap.
 func (r *round) move(index uint32, donor, receiver *worker, reason wire.Event_Cause) {
-	donor.removeShard(r.getShard(index))
+	r.removeShard(donor, r.getShard(index))
 	r.assign(index, receiver, reason)
 }
 
@@ -216,10 +222,20 @@ func (r *round) newReceiverHeap(getPriority func(*worker) priority, worstHealth 
 }
 
 // popReceiver removes the best worker that can take a shard from receivers, or returns nil. A session has only one
-// claim on a lock, so the owner cannot be its own successor.
+// claim on a lock, so the owner cannot be its own successor. The worker on which the shard has just failed is the last
+// choice of its rank.
 func (r *round) popReceiver(receivers *workerHeap, index uint32) *worker {
-	ownerID := r.getShard(index).Owner
-	return r.popReceiverExcept(receivers, func(w *worker) bool { return ownerID != 0 && w.SessionID == ownerID })
+	s := r.getShard(index)
+	best := r.popReceiverExcept(receivers, func(w *worker) bool { return w.SessionID == s.Owner })
+	if best == nil || best.SessionID != s.Failure.GetWorkerID() || !r.isUnconfirmed(s) {
+		return best
+	}
+	other := r.popRetryReceiver(receivers, index)
+	if other != nil && other.getRank(other.maxPreferredLoad) <= best.getRank(best.maxPreferredLoad) {
+		best, other = other, best
+	}
+	receivers.push(other)
+	return best
 }
 
 func (r *round) popReceiverExcept(receivers *workerHeap, isExcluded func(*worker) bool) *worker {

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"time"
-
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
@@ -27,21 +25,25 @@ const maxPreferredShares = 4
 type worker struct {
 	*state.WorkerView
 	health health
-	// The worker is the assignee of shardCount active shards, whose costs sum to load. Of these, unprovenCount have
-	// recently failed, on any worker, or are not yet its own.
-	shardCount, load, unprovenCount int
-	// recoveredAt is when the worker stopped failing or, while it is failing, when one of its shards last did.
-	recoveredAt time.Duration
+	// The worker is the assignee of shardCount active shards, whose costs sum to load. Of these, unconfirmedCount have
+	// recently failed, on any worker, or are not yet its own, and failedCount of those have failed on this one.
+	shardCount, load, unconfirmedCount, failedCount int
+	// retriedLoad is the part of load that balancing ignores. See getRetriedLoad.
+	retriedLoad int
+	// isOnProbation says that the worker owns a failed shard, or that its backoff ended less than probationPeriod ago.
+	// isInTrial is the same for trialPeriod, after a failure of a handler.
+	isOnProbation, isInTrial bool
+	// isLooping says that the worker is new, and that its name or its host is in a crash loop.
+	isLooping bool
+	// hasFailureRecords says that the state remembers a failure of one of its shards.
+	hasFailureRecords bool
 	// generation is the number of rebalance delays by which the worker joined before the newest.
 	generation uint32
 	// share is the worker's part of the total cost, rounded down. maxPreferredLoad is maxPreferredShares times that.
-	share, maxPreferredLoad int
+	// maxDrainedLoad is the same without the shares of restarts that may be dead, which a served shard need not risk.
+	share, maxPreferredLoad, maxDrainedLoad int
 	// capacity is how many more claims the worker can have.
 	capacity int
-	// isRetrying says that the worker has a failing shard, which it is likely to lose again.
-	isRetrying bool
-	// hasFailedShard is set by newDonorHeap if the worker owns a failed shard that may move.
-	hasFailedShard bool
 	// isStandby is set by markStandbyWorkers, and hasSlowPreparation by markSlowPreparations.
 	isStandby, hasSlowPreparation bool
 	// candidates holds the worker's active shards that the round has not yet considered giving away.
@@ -50,19 +52,35 @@ type worker struct {
 
 var absentWorker state.WorkerView
 
-func (w *worker) addShard(s *shard) {
+func (r *round) addShard(w *worker, s *shard) {
+	w.retriedLoad += r.getRetriedLoad(s)
 	w.shardCount++
 	w.load += s.getCost()
 }
 
-func (w *worker) removeShard(s *shard) {
+func (r *round) removeShard(w *worker, s *shard) {
+	w.retriedLoad -= r.getRetriedLoad(s)
 	w.shardCount--
 	w.load -= s.getCost()
 }
 
-// isProven reports whether the worker owns a shard that has not recently failed. One that came to it after a failure
-// proves nothing, because its handler may not yet have had the time to fail again.
-func (w *worker) isProven() bool { return w.shardCount > w.unprovenCount }
+// isProven reports whether the worker owns a confirmed shard. Its only shard proves nothing in a trial, because the
+// handler may not yet have had the time to fail.
+func (w *worker) isProven() bool {
+	return w.shardCount > w.unconfirmedCount && (w.shardCount > 1 || !w.isInTrial)
+}
+
+// hasWindow reports whether the worker's own failures limit the failed shards that it takes.
+func (w *worker) hasWindow() bool { return w.health == failing || w.isOnProbation && !w.isProven() }
+
+// hasRoomInWindow lets a failing worker take as many unconfirmed shards as it has confirmed ones, and a worker on
+// probation one if it is idle. So nothing moves while every worker fails all its shards.
+func (w *worker) hasRoomInWindow() bool {
+	if w.health == failing {
+		return w.unconfirmedCount-w.failedCount < w.shardCount-w.unconfirmedCount
+	}
+	return !w.hasWindow() || w.shardCount+w.ClaimCount == 0
+}
 
 func (w *worker) classifyHealth() health {
 	switch {
@@ -70,25 +88,16 @@ func (w *worker) classifyHealth() health {
 		return ineligible
 	case w.IsUnresponsive:
 		return unresponsive
-	case w.IsFailing || w.IsInCrashBackoff:
+	case w.IsFailing || w.IsInCrashBackoff || w.isLooping:
 		return failing
 	default:
 		return healthy
 	}
 }
 
-// hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a
-// dead session for each restart within the lease. If those counted, the healthy workers would rank below them.
-// restartNumber counts the restarts under the name of w, up to w. Each recorded crash explains one.
-func (w *worker) hasShare(crashLoopHashes map[uint64]bool, restartNumber uint64) bool {
-	isLooping := crashLoopHashes[w.NameHash] || crashLoopHashes[w.HostHash] || restartNumber > w.CrashCount
-	mayBeDead := w.IsUnresponsive || w.IsInCrashBackoff && w.IsNew && isLooping
-	return w.health != ineligible && !mayBeDead
-}
-
-// getRank returns the health by which the worker is ordered as a receiver.
-func (w *worker) getRank() health {
-	if w.load >= w.maxPreferredLoad {
+// getRank returns the health by which the worker is ordered as a receiver that should stay within maxLoad.
+func (w *worker) getRank(maxLoad int) health {
+	if w.load >= maxLoad || w.isLooping {
 		return unresponsive
 	}
 	return w.health
@@ -110,39 +119,48 @@ func improvesBalance(donor, receiver *worker, cost int) bool {
 	return (2*donor.load-cost)*receiver.Weight > (2*receiver.load+cost)*donor.Weight
 }
 
+// These are the classes of a priority within one rank.
+const notServingClass, notPreferredClass, classesPerRank = 1, 2, 4
+
 // newReceiverPriority orders the workers by rank. Within a rank the preferred workers precede the others, and among
 // failing workers those that are serving. NameHash orders the same workers differently in each group, so that the
 // shards of many small groups are spread.
-func newReceiverPriority(w *worker, isPreferred bool) priority {
-	const notServingClass, notPreferredClass, classesPerRank = 1, 2, 4
-	class := classesPerRank * uint8(w.getRank())
+func newReceiverPriority(w *worker, maxLoad int, isPreferred bool) priority {
+	rank := w.getRank(maxLoad)
+	class := classesPerRank * uint8(rank)
 	if !isPreferred {
-		class += notPreferredClass
+		class |= notPreferredClass
 	}
-	if w.getRank() == failing && !w.isServing() {
-		class += notServingClass
+	if rank == failing && !w.isServing() {
+		class |= notServingClass
 	}
 	return priority{class: class, load: w.getRelativeLoad(1), tieBreaker: w.NameHash}
 }
 
-func getReceiverPriority(w *worker) priority { return newReceiverPriority(w, true) }
+func getReceiverPriority(w *worker) priority { return newReceiverPriority(w, w.maxPreferredLoad, true) }
 
 // getDrainReceiverPriority prefers the newest workers, and getDonorPriority the oldest. During a deployment, shards
 // therefore move from the old workers to the new ones, and not to a worker that is about to leave.
 func getDrainReceiverPriority(w *worker) priority {
-	result := getReceiverPriority(w)
+	result := newReceiverPriority(w, w.maxDrainedLoad, true)
 	result.generation = w.generation
 	return result
 }
 
-// getFailureReceiverPriority prefers proven workers, because only a failure on one of those shows that the shard is at
-// fault.
-func getFailureReceiverPriority(w *worker) priority { return newReceiverPriority(w, w.isProven()) }
+// newFailureReceiverPriority prefers proven workers, because an idle one may fail every shard, and then those without a
+// window.
+func newFailureReceiverPriority(w *worker, maxLoad int) priority {
+	result := newReceiverPriority(w, maxLoad, w.isProven())
+	if w.hasWindow() && !w.isProven() {
+		result.class |= notServingClass
+	}
+	return result
+}
 
 // getCrashReceiverPriority avoids the workers whose preparation may never end. The expiry of a crashed owner grants its
 // shards to their successors, prepared or not, so a hanging one would leave them unserved for the prepare timeout.
 func getCrashReceiverPriority(w *worker) priority {
-	return newReceiverPriority(w, w.isProven() && !w.hasSlowPreparation || !w.Prepares || w.isStandby)
+	return newReceiverPriority(w, w.maxPreferredLoad, w.isProven() && !w.hasSlowPreparation || !w.Prepares || w.isStandby)
 }
 
 func getDonorPriority(w *worker) priority {

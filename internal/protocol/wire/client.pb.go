@@ -7518,11 +7518,11 @@ func (x *ShardGrant) GetRevoked() bool {
 
 // ReportShardFailure says that the worker cannot serve a shard that it holds, else STALE_SEQUENCER. The worker
 // counts as failing for a minute, and for twice as long, up to an hour, each time it fails again soon after.
-// Meanwhile it gets only shards that no other worker can take, and the reported shard is revoked if a worker
-// that is not failing can take it. Until then the worker keeps the shard, and repeats the report about twice a minute.
+// Meanwhile other workers are preferred to it. It keeps the shard until one has prepared it, and until then retries
+// the shard and repeats the report about twice a minute.
 //
-// A shard that has failed on three workers, or on both of two, is failing itself and counts against none of them. It
-// has no owner for 5 s, and for twice as long, up to a minute, after each further failure.
+// A shard that has failed on a second worker counts against neither. Its next move waits for 5 s, and for twice as
+// long, up to a minute, after each further grant or preparation that fails.
 type ReportShardFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`

@@ -18,7 +18,7 @@ const (
 	prepareTimeoutMs  = 600
 	// maxUnownedTime, on the lease clock, covers an extended lease of a crashed worker, a lock-delay and a group's start.
 	maxUnownedTime = 8 * time.Second
-	// maxRetryDelay follows the backoff of a blamed shard, which can outlast maxUnownedTime.
+	// maxRetryDelay follows the backoff of a failing shard, which can outlast maxUnownedTime.
 	maxRetryDelay   = time.Second
 	maxShardBackoff = time.Minute
 )

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -55,14 +56,14 @@ type crashRecord struct {
 	// Until endsAt, the backoff applies to the workers that joined after lastRenewedAt, the expired session's last
 	// renewal.
 	lastRenewedAt, backoff, endsAt time.Duration
-	// crashCount counts the crashes that have started, prolonged or increased the backoff. It is 0 before format 5.
+	// crashCount has no effect. Only format 5 counts the crashes.
 	crashCount uint64
 }
 
 func (c crashRecord) appendEncoded(buffer []byte) []byte {
 	buffer = codec.AppendNumbers(buffer, c.key, uint64(c.lastRenewedAt), uint64(c.backoff), uint64(c.endsAt))
 	if c.crashCount == 0 {
-		return buffer // This is the record of format 4.
+		return buffer // This is the record of the other formats.
 	}
 	return codec.AppendNumbers(buffer, c.crashCount)
 }
@@ -90,13 +91,6 @@ func (t *Table) findCrashRecord(key uint64) (record crashRecord, slot uint32) {
 	default:
 		return crashRecord{}, firstSlot
 	}
-}
-
-// mayBeRestartOf reports whether w has the name or the host of earlier, and joined after its last renewal and failure.
-func (t *Table) mayBeRestartOf(w, earlier *worker) bool {
-	lastActiveAt := max(t.sessions.Get(earlier.session).GetLastRenewalTime(),
-		earlier.failingUntil-earlier.failureBackoff)
-	return (w.name == earlier.name || w.host != "" && w.host == earlier.host) && w.joinedAt > lastActiveAt
 }
 
 // RecordSessionCrashes takes a session that has ended, before its deadline is reset. A later call has no effect.
@@ -129,7 +123,7 @@ func (t *Table) recordCrash(w *worker, lastRenewedAt time.Duration) {
 		} else if now >= record.endsAt {
 			record.backoff = min(crashBackoffGrowth*record.backoff, maxCrashBackoff)
 		}
-		record.crashCount += codec.EncodeBool(t.tx.HasFormat5())
+		record.crashCount += codec.EncodeBool(t.tx.Header.Format == wire.StateFormat5)
 		record.key, record.lastRenewedAt, record.endsAt = key, lastRenewedAt, now+record.backoff
 		t.includeCrashPeriod(record)
 		storeIndexedRecord(t, t.crashes, slot, t.buildGroupNumberKey(new(group), tagCrash, uint64(slot)), record)
@@ -147,23 +141,15 @@ func (t *Table) includeCrashPeriod(record crashRecord) {
 }
 
 // isInCrashBackoff reports whether w may be the restart of a worker whose session has recently expired.
-func (t *Table) isInCrashBackoff(w *worker) bool { return t.findCrashBackoff(w).endsAt != 0 }
+func (t *Table) isInCrashBackoff(w *worker) bool {
+	// The first condition saves a read of a large group four lookups for each worker.
+	return t.mayBeInCrashBackoff(w.joinedAt) && slices.ContainsFunc(w.crashKeys[:], func(key uint64) bool {
+		record, _ := t.findCrashRecord(key)
+		return t.tx.Header.LeaseClock < record.endsAt && w.joinedAt > record.lastRenewedAt
+	})
+}
 
 // mayBeInCrashBackoff is false if no backoff applies to a worker that joined by joinedAt.
 func (t *Table) mayBeInCrashBackoff(joinedAt time.Duration) bool {
 	return t.tx.Header.LeaseClock < t.crashesEndAt && joinedAt > t.crashesBeginAt
-}
-
-// findCrashBackoff returns the record whose backoff applies to w, or a zero one.
-func (t *Table) findCrashBackoff(w *worker) crashRecord {
-	if !t.mayBeInCrashBackoff(w.joinedAt) {
-		return crashRecord{} // This saves a read of a large group four lookups for each worker.
-	}
-	for _, key := range w.crashKeys {
-		record, _ := t.findCrashRecord(key)
-		if t.tx.Header.LeaseClock < record.endsAt && w.joinedAt > record.lastRenewedAt {
-			return record
-		}
-	}
-	return crashRecord{}
 }

@@ -84,7 +84,7 @@ func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *log
 }
 
 func (t *Table) failPreparation(successor *worker, index uint32, message string) {
-	t.attributeFailure(successor, index, message, false)
+	t.recordFailure(successor, index, message, false)
 	t.removeSuccessor(successor.group, index)
 }
 

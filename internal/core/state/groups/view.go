@@ -29,8 +29,6 @@ type GroupView struct {
 	ShardLimit int
 	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
 	FreeClaimCount int
-	// BadWorkerID, unless it is 0, is the session of the one worker that explains why all shards have failed.
-	BadWorkerID uint64
 	// Workers is in order of session ID, and thus of the creation of their sessions. Those after the first
 	// maxItemsPerViewStep can be from a later state than the rest of the view.
 	Workers []WorkerView
@@ -55,13 +53,10 @@ type WorkerView struct {
 	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
 	IsUnresponsive, IsEnding bool
 	IsLeaving, IsCordoned    bool
-	// IsNew says that the worker joined less than half a lease ago, so IsUnresponsive cannot yet show a crash.
+	// IsNew says that the worker joined at most half a lease ago, so IsUnresponsive cannot yet show a crash.
 	IsNew bool
 	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
 	IsFailing, IsInCrashBackoff bool
-	// That backoff follows CrashCount crashes under CrashHash, which is NameHash or HostHash. The count is 0 before
-	// format 5.
-	CrashHash, CrashCount uint64
 	// FailingUntil is when IsFailing ends or last ended. HasFailedOnlyToPrepare says that none of its own shards caused
 	// that.
 	FailingUntil           time.Duration
@@ -173,9 +168,6 @@ func (t *Table) fillGroupView(g *group, view *GroupView) {
 		view.FreeClaimCount = 0
 	}
 	view.Workers = view.Workers[:0]
-	if t.tx.HasFormat5() {
-		_, view.BadWorkerID = t.sampleFailures(g, g.ShardCount)
-	}
 }
 
 // StepWorkerViews appends a bounded number of the workers after the last one of view.
@@ -190,16 +182,15 @@ func (t *Table) StepWorkerViews(view *GroupView) (isComplete, isAvailable bool) 
 	}
 	end := min(start+maxItemsPerViewStep, len(g.workers))
 	for _, w := range g.workers[start:end] {
-		s, crash := t.sessions.Get(w.session), t.findCrashBackoff(w)
+		s := t.sessions.Get(w.session)
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
 			HostHash: w.crashKeys[1], RenewedAt: s.GetLastRenewalTime(), UnresponsiveAt: getUnresponsiveTime(s),
 			ClaimCount: int(w.claimCount), FreeClaimCount: t.locks.GetFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
 			IsUnresponsive: t.isUnresponsive(w.session), IsEnding: s.IsRevoked || s.Deadline <= h.LeaseClock,
-			IsNew:     h.LeaseClock < w.joinedAt+s.GetLease()/2,
-			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: crash.endsAt != 0, CrashHash: crash.key,
-			CrashCount:   crash.crashCount,
+			IsNew:     h.LeaseClock <= w.joinedAt+s.GetLease()/2,
+			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: t.isInCrashBackoff(w),
 			FailingUntil: w.failingUntil, HasFailedOnlyToPrepare: w.hasFailedOnlyToPrepare,
 		})
 	}

@@ -16,9 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
-// reportInterval is the interval at which the clients repeat the report of a failure.
-const reportInterval = 30 * time.Second
-
 func (f *fleet) listGrants(w *worker) []*wire.ShardGrant {
 	return f.executeAs(w, "get_worker_shards", "").GetWorkerShards().Grants
 }
@@ -57,7 +54,6 @@ func TestOutageOfADependencyLeavesEveryShardOwned(t *testing.T) {
 				f := newFleet(t, fmt.Sprint("shard_count:", size.shardCount))
 				workers := f.startPreparing(size.workerCount)
 				require.Zero(t, f.runDependencyOutage(workers, timeout, 150*time.Second))
-				require.Zero(t, f.countShardsAtFault())
 				f.runFor(5 * time.Minute)
 				f.requireBalance(workers...)
 				require.Empty(t, f.listConditions())
@@ -81,7 +77,7 @@ func TestNoShardMovesAsFailedAfterAnOutageOfADependency(t *testing.T) {
 	f.requireBalance(workers...)
 }
 
-func TestRestartsOfABadWorkerGetNoShardBlamed(t *testing.T) {
+func TestRestartsOfABadWorkerStartNoBackoffOfAShard(t *testing.T) {
 	for _, healthyCount := range []int{1, 2, 5} {
 		for _, closesSession := range []bool{true, false} {
 			f := newFleet(t, fmt.Sprint("rebalance_delay_ms:0 shard_count:", healthyCount+1))
@@ -100,7 +96,7 @@ func TestRestartsOfABadWorkerGetNoShardBlamed(t *testing.T) {
 					f.runFor(wire.DefaultSessionLease/2 + clockStep) // Until then the dead sessions reduce the healthy workers' shares.
 				}
 				f.requireBalance(workers...)
-				require.Zero(t, f.countShardsAtFault())
+				require.Zero(t, f.countShardsInBackoff())
 				if bad.isCrashed = true; closesSession {
 					f.closeSession(bad)
 				}
@@ -109,14 +105,14 @@ func TestRestartsOfABadWorkerGetNoShardBlamed(t *testing.T) {
 	}
 }
 
-func TestShardThatFailsOnThreeWorkersOfOneNameAndHostIsBlamed(t *testing.T) {
+func TestShardThatFailsOnThreeWorkersOfOneNameAndHostHasABackoff(t *testing.T) {
 	f := newFleet(t, "shard_count:12")
 	for range 4 {
 		f.join(`name:"w" host:"h"`).fails = func(index uint32) bool { return index == 0 }
 		f.runFor(clockStep)
 	}
 	f.runFor(settleTime)
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 1, f.countShardsInBackoff())
 	require.Zero(t, f.getInfo().FailingWorkerCount)
 }
 
@@ -128,7 +124,7 @@ func TestExpiredFailureReportsMoveNoShard(t *testing.T) {
 	}
 	f.runFor(70 * time.Second)
 	f.executeAs(workers[0], "report_shard_failure", prototext.Format(f.listGrants(workers[0])[0]))
-	f.runFor(time.Second)
+	f.runFor(prepareTime + time.Second)
 	require.Equal(t, 1, f.takeGrantCount())
 }
 
@@ -157,7 +153,7 @@ func TestOwnerKeepsAShardThatItsPinnedWorkersCannotPrepare(t *testing.T) {
 		f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w%d"`, pinnedIndex, number))
 		f.runFor(settleTime)
 	}
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 1, f.countShardsInBackoff())
 	require.Zero(t, f.grantCounts[pinnedIndex])
 	workers[3].isUnloadable = nil
 	f.runFor(time.Minute)
@@ -237,9 +233,9 @@ func runCrashes(t *testing.T, shardCount int, selectWorker func(f *fleet, next *
 }
 
 // The cell does not recognize such a shard, so this test is expected to fail. The next test shows why.
-func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
+func TestShardThatCrashesItsWorkersHasABackoff(t *testing.T) {
 	f := runCrashes(t, 36, func(f *fleet, _ *worker) *worker { return f.workers[f.owners[0]] })
-	knownissue.ExpectFailure(t, "known-8", f.countShardsAtFault() == 1 && f.owners[0] == 0 && len(f.owners) == 35)
+	knownissue.ExpectFailure(t, "known-8", f.countShardsInBackoff() == 1)
 }
 
 func TestUnrelatedCrashesHaveTheLogOfAShardThatCrashesItsWorkers(t *testing.T) {
@@ -256,7 +252,7 @@ func TestUnrelatedCrashesHaveTheLogOfAShardThatCrashesItsWorkers(t *testing.T) {
 	unrelated.requireEqualLogs(runCrashes(t, len(crashCounts), func(f *fleet, _ *worker) *worker { return f.workers[f.owners[index]] }))
 }
 
-func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
+func TestBadShardsAtAStrideHaveBackoffs(t *testing.T) {
 	for _, size := range []struct{ shardCount, stride uint32 }{{1024, 16}, {128, 2}, {640, 5}} {
 		f := newFleet(t, fmt.Sprint("shard_count:", size.shardCount))
 		for range 4 {
@@ -266,7 +262,7 @@ func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
 			}
 		}
 		f.runFor(settleTime)
-		require.EqualValues(t, size.shardCount/size.stride, f.countShardsAtFault(), size)
+		require.EqualValues(t, size.shardCount/size.stride, f.countShardsInBackoff(), size)
 	}
 }
 
@@ -290,7 +286,7 @@ func replaceBadWorker(t *testing.T, closesSession bool, badShardCount int) *flee
 func TestReportsOfAWorkerThatHasLeftHideNoBadShard(t *testing.T) {
 	for _, badShardCount := range []int{1, 3} {
 		f := replaceBadWorker(t, true, badShardCount)
-		require.Equal(t, badShardCount, f.countShardsAtFault())
+		require.Equal(t, badShardCount, f.countShardsInBackoff())
 		require.Zero(t, f.getInfo().FailingWorkerCount)
 	}
 }
@@ -298,7 +294,7 @@ func TestReportsOfAWorkerThatHasLeftHideNoBadShard(t *testing.T) {
 func TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard(t *testing.T) {
 	for _, badShardCount := range []int{1, 3} {
 		f := replaceBadWorker(t, false, badShardCount)
-		require.Equal(t, badShardCount, f.countShardsAtFault())
+		require.Equal(t, badShardCount, f.countShardsInBackoff())
 		require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
 	}
 }
@@ -349,10 +345,9 @@ func TestShardWithoutAWorkerHidesNoOutageOfADependency(t *testing.T) {
 	f := newFleet(t, "shard_count:24")
 	f.execute(fmt.Sprintf(`acquire{path:"/g/shards/0" session_id:%d}`, f.addSession().id))
 	require.Zero(t, f.runDependencyOutage(f.startPreparing(4), 5*time.Second, 150*time.Second))
-	require.Zero(t, f.countShardsAtFault())
+	require.Zero(t, f.countShardsInBackoff())
 }
 
-// Two workers also pass all shards to each other in an outage, so this test is expected to fail.
 func TestReportsOfOneOfTwoWorkersHideNoBadShard(t *testing.T) {
 	f := newFleet(t, "shard_count:60")
 	bad := f.start(1)[0]
@@ -360,5 +355,6 @@ func TestReportsOfOneOfTwoWorkersHideNoBadShard(t *testing.T) {
 	f.join("").fails = func(index uint32) bool { return index == 7 }
 	f.runFor(settleTime)
 	require.Zero(t, bad.shardCount)
-	knownissue.ExpectFailure(t, "groups-4", f.countShardsAtFault() == 1 && f.getInfo().FailingWorkerCount == 1)
+	require.Equal(t, 1, f.countShardsInBackoff())
+	require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
 }

@@ -1,0 +1,3 @@
+# Backoffs replace blame
+
+TODO
