@@ -102,7 +102,8 @@ func (r *goldenReplay) hashViews() {
 		view, shards := r.log.readGroupView(path)
 		fmt.Fprint(r.reads, view.Epoch, view.FreeClaimCount, view.GroupTimes)
 		for _, w := range view.Workers {
-			fmt.Fprint(r.reads, w.SessionID, w.ClaimCount, w.FreeClaimCount, w.IsCordoned, w.IsFailing, w.IsInCrashBackoff)
+			fmt.Fprint(r.reads, w.SessionID, w.ClaimCount, w.FreeClaimCount, w.IsCordoned, w.IsFailing,
+				w.IsInCrashBackoff)
 		}
 		for _, shard := range shards {
 			fmt.Fprint(r.reads, shard.Owner, shard.Successor, shard.HasExternalClaim, shard.Failure.RetryAt)

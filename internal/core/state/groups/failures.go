@@ -121,7 +121,8 @@ func (t *Table) reportShardFailure(request *wire.ReportShardFailure, caller *log
 // recordFailure takes the failure of a shard on w, which is either its owner or its successor.
 func (t *Table) recordFailure(w *worker, index uint32, message string, isOwner bool) {
 	g, now := w.group, t.tx.Header.LeaseClock
-	status, hasShardBackoff := g.grants[index], false
+	status := g.grants[index]
+	var hasShardBackoff bool
 	switch isRepeat := isOwner && now < status.FailedUntil; {
 	case !t.tx.HasFormat6():
 		hasShardBackoff = t.recordFormat5ShardFailure(w, index, message, isOwner)
