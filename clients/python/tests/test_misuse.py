@@ -1,3 +1,4 @@
+import gc
 import os
 import socket
 from typing import Any
@@ -49,3 +50,9 @@ def test_client_without_ssl_context_sends_no_data(cell: LocalCell, monkeypatch: 
         client.put("/secret", "secret")
     assert sent
     assert b"secret" not in sent
+
+
+def test_dropped_watch_closes_its_connection(client: lockcell.Client) -> None:
+    client.watch("/a")
+    gc.collect()
+    assert not any(endpoint.has_waits() for endpoint in client._core._transport._endpoints)

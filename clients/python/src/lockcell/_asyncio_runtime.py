@@ -5,6 +5,7 @@ import contextlib
 import inspect
 import math
 import threading
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -64,22 +65,38 @@ class _Condition(Condition):
 
 
 class _Semaphore(Limiter):
+    """asyncio.Semaphore with asyncio.timeout() costs more than the request that waits for it."""
+
     def __init__(self, limit: int) -> None:
-        self._semaphore = asyncio.Semaphore(limit)
+        self._free_count = limit
+        self._waiters: deque[asyncio.Future[bool]] = deque()
 
     async def run(self, function: Callable[[], Awaitable[_Result]], timeout: float) -> _Result:
-        if timeout == math.inf or not self._semaphore.locked():
-            await self._semaphore.acquire()
+        if self._free_count > 0:
+            self._free_count -= 1
         else:
+            waiter = asyncio.get_running_loop().create_future()
+            self._waiters.append(waiter)
             try:
-                async with asyncio.timeout(timeout):
-                    await self._semaphore.acquire()
-            except TimeoutError:
-                raise LimiterTimeoutError from None
+                if not await _await_waiter(waiter, timeout):
+                    raise LimiterTimeoutError
+            except asyncio.CancelledError:
+                waiter.cancel()
+                if not waiter.cancelled() and waiter.result():
+                    self._release()
+                raise
         try:
             return await function()
         finally:
-            self._semaphore.release()
+            self._release()
+
+    def _release(self) -> None:
+        while self._waiters:
+            waiter = self._waiters.popleft()
+            if not waiter.done():
+                waiter.set_result(True)
+                return
+        self._free_count += 1
 
 
 class _Poller(Poller):

@@ -119,11 +119,11 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         The file is deleted when the session `ephemeral` ends. Pass `request_id` to repeat a call safely,
         after OutcomeUnknownError or a restart of the process.
         """
-        session_id = ephemeral.id if ephemeral else None
-        target = build_target("files", path, ephemeral_session_id=session_id, **_encode_fence(fence))
-        headers = _encode_conditions(if_revision, if_absent)
+        parameters, headers = _encode_fence(fence), _encode_conditions(if_revision, if_absent)
         if ephemeral:
+            parameters["ephemeral_session_id"] = str(ephemeral.id)
             headers["Lockcell-Ephemeral-Session-Secret"] = ephemeral.secret
+        target = build_target("files", path, **parameters)
         return await self._mutate(Request("PUT", target, encode_content(path, content), headers), request_id)
 
     async def delete(

@@ -41,27 +41,39 @@ class Connection:
     async def send_request(
         self, method: str, target: str, headers: Mapping[str, str], body: bytes | None = None
     ) -> None:
-        unsent = memoryview(encode_request(method, target, self._address, headers, body))
-        while unsent:
-            unsent = unsent[await self._call_when_ready(self.socket.send, unsent) :]
+        data = encode_request(method, target, self._address, headers, body)
+        try:
+            sent_bytes = self.socket.send(data)
+        except _NOT_READY_ERRORS:
+            sent_bytes = 0
+        while sent_bytes < len(data):
+            sent_bytes += await self._call_when_ready(self.socket.send, memoryview(data)[sent_bytes:])
         self.awaits_response = True
 
     async def read_response(self) -> HttpResponse:
-        return await self._read_until_parsed(self._parse_response)
+        while (response := self._parser.parse_response()) is None:
+            await self._receive()
+        self.awaits_response = False
+        return response
 
     async def read_head(self) -> HttpResponse:
-        return await self._read_until_parsed(self._parser.parse_head)
+        while (response := self._parser.parse_head()) is None:
+            await self._receive()
+        return response
 
     async def read_body_part(self) -> bytes:
         """Follows read_head(). Return b"" at the end of the body."""
-        return await self._read_until_parsed(self._parser.parse_body_part)
+        while (part := self._parser.parse_body_part()) is None:
+            await self._receive()
+        return part
 
     def poll_response(self) -> HttpResponse | None:
         """Return the response if all of it has arrived."""
-        while (response := self._parse_response()) is None:
+        while (response := self._parser.parse_response()) is None:
             self._check_not_ended()
             if not self._read_available():
                 return None
+        self.awaits_response = False
         return response
 
     def interrupt(self) -> None:
@@ -74,12 +86,6 @@ class Connection:
         self.is_closed = True
         self._poller.close()
         self.socket.close()
-
-    def _parse_response(self) -> HttpResponse | None:
-        response = self._parser.parse_response()
-        if response:
-            self.awaits_response = False
-        return response
 
     async def _call_when_ready(self, operation: Callable[..., _Result], *arguments: object) -> _Result:
         while True:
@@ -94,17 +100,15 @@ class Connection:
             if not is_ready:
                 raise TimeoutError("timed out")
 
-    async def _read_until_parsed(self, parse: Callable[[], _Result | None]) -> _Result:
-        while (result := parse()) is None:
-            self._check_not_ended()
-            now = time.monotonic()
-            self._silence_deadline = self._silence_deadline or now + self.timeout
-            is_read = await self._poller.wait_readable(self._read_available, self._silence_deadline - now)
-            # After a pause of this process, the timeout can precede the event of the socket.
-            if not (is_read or self._read_available()):
-                self._silence_deadline = None
-                raise TimeoutError("timed out")
-        return result
+    async def _receive(self) -> None:
+        self._check_not_ended()
+        now = time.monotonic()
+        self._silence_deadline = self._silence_deadline or now + self.timeout
+        is_read = await self._poller.wait_readable(self._read_available, self._silence_deadline - now)
+        # After a pause of this process, the timeout can precede the event of the socket.
+        if not (is_read or self._read_available()):
+            self._silence_deadline = None
+            raise TimeoutError("timed out")
 
     def _read_available(self) -> bool:
         """Return False if nothing has arrived. A read takes a whole TLS record, so none stays half read."""

@@ -10,9 +10,10 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 _MAX_HEAD_BYTES = 64 << 10
-_STATUS_LINE_PATTERN = re.compile(r"HTTP/1\.([01]) (\d{3})\b")
+_STATUS_LINE_PATTERN = re.compile(r"http/1\.([01]) (\d{3})\b")
+_HEADER_PATTERN = re.compile(r"\r\n([^:\r]+):[ \t]*([^\r]*)")
 _CHUNK_SIZE_PATTERN = re.compile(rb"([0-9a-fA-F]+)[^\r\n]*\r\n")
-_STATUSES_WITHOUT_BODY = (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_MODIFIED)
+_STATUSES_WITHOUT_BODY = frozenset([HTTPStatus.NO_CONTENT, HTTPStatus.NOT_MODIFIED])
 
 
 class ProtocolError(Exception):
@@ -22,7 +23,7 @@ class ProtocolError(Exception):
 @dataclass(slots=True)
 class HttpResponse:
     status: int
-    # The names are in lower case.
+    # The names and values are in lower case. The client uses no value whose case matters.
     headers: dict[str, str]
     keeps_connection: bool
     body: bytes = b""
@@ -61,18 +62,20 @@ class ResponseParser:
             if end < 0:
                 self._check_incomplete_line()
                 return None
-            status_line, *lines = self.buffer[:end].decode("latin-1").split("\r\n")
+            head = self.buffer[:end].decode("latin-1").lower()
             del self.buffer[: end + 4]
-            match = _STATUS_LINE_PATTERN.match(status_line)
+            match = _STATUS_LINE_PATTERN.match(head)
             if not match:
-                raise ProtocolError(f"the response starts with {status_line[:80]!r}, expected HTTP/1.1")
-            if not match[2].startswith("1"):  # An interim response precedes the final one.
-                self._start_body(int(match[2]), lines, is_persistent=match[1] == "1")
+                raise ProtocolError(f"the response starts with {head[:80]!r}, expected HTTP/1.1")
+            if match[2][0] != "1":  # An interim response precedes the final one.
+                self._start_body(
+                    int(match[2]), dict(_HEADER_PATTERN.findall(head)), is_persistent=match[1] == "1"
+                )
         return self._response
 
     def parse_response(self) -> HttpResponse | None:
         """Return the current response with its body, and continue with the next one."""
-        response = self.parse_head()
+        response = self.parse_head() if self.buffer else self._response
         if response is None:
             return None
         while part := self.parse_body_part():
@@ -96,24 +99,20 @@ class ResponseParser:
         self._remaining_bytes -= len(part)
         return part or None
 
-    def _start_body(self, status: int, header_lines: list[str], is_persistent: bool) -> None:
-        headers = {}
-        for line in header_lines:
-            name, _, value = line.partition(":")
-            headers[name.lower()] = value.strip()
+    def _start_body(self, status: int, headers: dict[str, str], is_persistent: bool) -> None:
         length = headers.get("content-length")
         self._is_chunked, self._remaining_bytes = False, None
         if status in _STATUSES_WITHOUT_BODY:
             self._remaining_bytes = 0
-        elif headers.get("transfer-encoding", "").lower() == "chunked":
+        elif "chunked" in headers.get("transfer-encoding", ""):
             self._is_chunked = True
         elif length is None:
             is_persistent = False
-        elif length.isdecimal():
+        elif length.rstrip().isdecimal():
             self._remaining_bytes = int(length)
         else:
             raise ProtocolError(f"Content-Length is {length[:80]!r}, expected a number")
-        is_closing = "close" in headers.get("connection", "").lower()
+        is_closing = "close" in headers.get("connection", "")
         self._response = HttpResponse(status, headers, is_persistent and not is_closing)
 
     def _parse_chunk(self) -> bytes | None:

@@ -1,6 +1,5 @@
 """The client's view of a session lease, and its renewal in the background."""
 
-import dataclasses
 import enum
 import logging
 import secrets
@@ -129,7 +128,7 @@ class Lease:
     ) -> Response:
         """Send a request of the session to the session's cell. Raise SessionExpiredError if it has ended."""
         self.check_not_ended()
-        request = dataclasses.replace(request, cell_id=self.cell_id, is_session_request=True)
+        request = request._replace(cell_id=self.cell_id, is_session_request=True)
         try:
             return await self._transport.send(request, timeout, copies)
         except SessionExpiredError:

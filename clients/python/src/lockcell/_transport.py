@@ -8,11 +8,12 @@ code while it waits for workers.
 import json
 import os
 import random
+import re
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import quote, urlencode
 
 from ._backoff import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, SharedBackoff
@@ -50,6 +51,9 @@ _DISCOVERY_INTERVAL_SECONDS = 20.0
 # A replica of another cell executes no request with this header, and answers with its own ID in it.
 _CELL_ID_HEADER = "lockcell-cell-id"
 
+_PLAIN_PATH_PATTERN = re.compile(r"[\w./-]*", re.ASCII)
+_SUCCESS_STATUSES = frozenset([HTTPStatus.OK, HTTPStatus.NO_CONTENT])
+
 RETRYABLE_ERRORS = (OSError, ProtocolError, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
 SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
@@ -57,12 +61,11 @@ SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedEr
 _Result = TypeVar("_Result")
 
 
-@dataclass(frozen=True)
-class Request:
+class Request(NamedTuple):
     method: str
     target: str
     body: bytes | Json | None = None
-    headers: Mapping[str, str] = field(default_factory=dict)
+    headers: Mapping[str, str] = {}
     # Reads have none, nor do the creation, renewal and close of a session, which are idempotent.
     request_id: KeyedId | NumberedId | None = None
     # Until this time the request may wait for a lock. Each copy sends the remainder as wait_ms.
@@ -77,9 +80,9 @@ class Request:
     is_session_request: bool = False
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Response:
-    # The names are in lower case.
+    # The names and values are in lower case.
     headers: Mapping[str, str]
     body: bytes
     # The time before the copy that was answered was sent.
@@ -87,11 +90,11 @@ class Response:
     cell_id: str | None
 
     def parse_json(self) -> Json:
-        body: Json = json.loads(self.body)
+        body: Json = json.loads(self.body.decode())
         return body
 
 
-@dataclass
+@dataclass(slots=True)
 class Copies:
     """What is known about all copies of one request."""
 
@@ -107,8 +110,9 @@ def build_target(route: str, path: str, **parameters: str | int | None) -> str:
     """Return the URL of the file or lock at `path`, without the parameters that are None."""
     if not path.startswith("/"):
         raise InvalidArgumentError(f"path {path!r} does not start with a slash")
-    query = urlencode({name: value for name, value in parameters.items() if value is not None})
-    return f"/v1/{route}{quote(path)}" + (f"?{query}" if query else "")
+    target = f"/v1/{route}{path if _PLAIN_PATH_PATTERN.fullmatch(path) else quote(path)}"
+    query = parameters and {name: value for name, value in parameters.items() if value is not None}
+    return f"{target}?{urlencode(query)}" if query else target
 
 
 def encode_cell_id(cell_id: str | None) -> dict[str, str]:
@@ -117,7 +121,7 @@ def encode_cell_id(cell_id: str | None) -> dict[str, str]:
 
 def check_status(status: int, body: bytes) -> None:
     """Raise the error in a response, if any."""
-    if status in (HTTPStatus.OK, HTTPStatus.NO_CONTENT):
+    if status in _SUCCESS_STATUSES:
         return
     try:
         error = parse_error(json.loads(body))
@@ -420,7 +424,7 @@ def _bind_to_cell(request: Request, copies: Copies, cell_id: str | None) -> str 
 
 def _encode_request(request: Request) -> tuple[dict[str, str], bytes | None]:
     """Return the headers and body of the next copy."""
-    headers, body = dict(request.headers), request.body
+    headers, body = {**request.headers}, request.body
     if request.request_id:
         headers |= request.request_id.get_headers()
     if isinstance(body, dict):

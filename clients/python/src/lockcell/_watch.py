@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 import threading
+import weakref
 from collections import deque
 from http import HTTPStatus
 from typing import Self
@@ -23,6 +24,9 @@ class _Stream:
 
     def __init__(self, loan: Loan) -> None:
         self.loan = loan
+        # It also closes the connection of a watch that the application has dropped.
+        self.close = weakref.finalize(self, _close_connection, loan)
+        self.close.atexit = False
         self._lines: deque[bytes] = deque()
         self._incomplete_line = b""
         self._events: list[Event] = []
@@ -51,9 +55,10 @@ class _Stream:
                 self._events, self._event_id = [], None
                 return revision
 
-    def close(self) -> None:
-        with self.loan as connection:
-            connection.close()
+
+def _close_connection(loan: Loan) -> None:
+    with loan as connection:
+        connection.close()
 
 
 class Watch:

@@ -1,7 +1,6 @@
 """File mutations, and the internal sessions that number them."""
 
 import asyncio
-import dataclasses
 import re
 import uuid
 from collections import deque
@@ -63,7 +62,7 @@ class Writer:
 
     async def _send_repeatable(self, request: Request, request_id: str) -> Response:
         try:
-            request = dataclasses.replace(request, cell_id=self._transport.cell_id)
+            request = request._replace(cell_id=self._transport.cell_id)
             return await self._send_with_id(request, request_id)
         except (UnavailableError, UnauthenticatedError) as error:
             if isinstance(error, UnauthenticatedError) and not self._transport.uses_tls:
@@ -77,7 +76,7 @@ class Writer:
             if match := _NUMBERED_ID_PATTERN.fullmatch(request_id):
                 numbers = RequestNumbers(int(match[1]), match[3])
                 return await self._repeat_numbered(request, NumberedId(numbers, int(match[2])))
-            return await self._transport.send(dataclasses.replace(request, request_id=KeyedId(request_id)))
+            return await self._transport.send(request._replace(request_id=KeyedId(request_id)))
         except OutcomeUnknownError as error:
             error.request_id = request_id
             raise
@@ -107,9 +106,7 @@ class Writer:
             except (QuotaExceededError, PermissionDeniedError, RuntimeError):
                 # Deletes must work in a cell that refuses new sessions, and writes in an atexit
                 # function, which cannot start the renewal thread.
-                return await self._send_with_id(
-                    dataclasses.replace(request, cell_id=cell_id), uuid.uuid4().hex
-                )
+                return await self._send_with_id(request._replace(cell_id=cell_id), uuid.uuid4().hex)
             cell_id = cell_id or lease.cell_id
             if response := await self._send_in_session(request, lease, Copies(cell_id=cell_id), deadline):
                 return response
@@ -177,7 +174,7 @@ class Writer:
         self, request: Request, request_id: NumberedId, copies: Copies, deadline: float
     ) -> Response | None:
         """Return None if the session of `request_id` has ended and no copy was executed."""
-        request = dataclasses.replace(request, request_id=request_id)
+        request = request._replace(request_id=request_id)
         # The error can also refer to the owner of an ephemeral file. It is then the stored result of the
         # request, so the second send is deduplicated.
         for _ in range(2):

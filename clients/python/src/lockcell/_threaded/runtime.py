@@ -17,6 +17,7 @@ from .._runtime import CallResult, Condition, Event, Limiter, LimiterTimeoutErro
 _MAIN_THREAD_SLICE_SECONDS = 0.1
 # poll() refuses a timeout above 24 days.
 _OTHER_THREAD_SLICE_SECONDS = 86_400.0
+_READABLE, _WRITABLE = getattr(select, "POLLIN", 1), getattr(select, "POLLOUT", 4)
 
 _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
@@ -92,27 +93,33 @@ class _Lock(Limiter):
                 pass  # The wait has timed out or was interrupted.
 
 
+class _Selection:
+    """The part of a poll object that this module uses, for Windows, which has only select()."""
+
+    def register(self, descriptor: int, events: int) -> None:
+        self._lists = ([descriptor], []) if events == _READABLE else ([], [descriptor])
+
+    def poll(self, timeout_ms: float) -> bool:
+        read_list, write_list = self._lists  # The third list reports a failed dial.
+        return any(select.select(read_list, write_list, write_list, timeout_ms / 1000))
+
+
 class _Poller(Poller):
     def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
+        self._polls = {events: getattr(select, "poll", _Selection)() for events in (_READABLE, _WRITABLE)}
+        for events, poll in self._polls.items():
+            poll.register(descriptor, events)
 
     async def wait_readable(self, read: Callable[[], bool], timeout: float) -> bool:
-        return _wait_in_slices(lambda seconds: self._poll(False, seconds) and read(), timeout)
+        return _wait_in_slices(
+            lambda seconds: self._polls[_READABLE].poll(1000 * seconds) and read(), timeout
+        )
 
     async def wait_writable(self, timeout: float) -> bool:
-        return _wait_in_slices(lambda seconds: self._poll(True, seconds), timeout)
+        return _wait_in_slices(lambda seconds: self._polls[_WRITABLE].poll(1000 * seconds), timeout)
 
     def close(self) -> None:
         pass
-
-    def _poll(self, is_write: bool, timeout: float) -> bool:
-        if not hasattr(select, "poll"):  # Windows lacks it, and reports a failed dial in the third list.
-            descriptors = [self._descriptor]
-            read_list, write_list = ([], descriptors) if is_write else (descriptors, [])
-            return any(select.select(read_list, write_list, write_list, timeout))
-        poller = select.poll()
-        poller.register(self._descriptor, select.POLLOUT if is_write else select.POLLIN)
-        return bool(poller.poll(1000 * timeout))
 
 
 class ThreadRuntime(Runtime):

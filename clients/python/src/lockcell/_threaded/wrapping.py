@@ -41,7 +41,13 @@ class ClosingWrapper(Wrapper[_ClosableCore]):
 def wrap_method(
     method: Callable[Concatenate[_Core, _Parameters], Awaitable[_Result]],
 ) -> Callable[Concatenate[Wrapper[Any], _Parameters], _Result]:
-    return wrap_factory(method, lambda result: result)
+    @functools.wraps(method)
+    def call_method(
+        self: Wrapper[Any], /, *arguments: _Parameters.args, **options: _Parameters.kwargs
+    ) -> _Result:
+        return run_blocking(method(self._core, *arguments, **options))
+
+    return call_method
 
 
 def wrap_factory(
