@@ -25,6 +25,18 @@ async def resolve(result: Any) -> Any:
     return await result if inspect.isawaitable(result) else result
 
 
+async def collect_items(iterator: Any) -> list[Any]:
+    return [item async for item in iterator] if USES_ASYNCIO else list(iterator)
+
+
+def parse_point(text: str) -> lockcell.Point:
+    return int(text) if text.isdigit() else text
+
+
+def describe_changes(changes: Iterable[lockcell.Change]) -> Values:
+    return [f"{change.action}:{change.path}" for change in changes]
+
+
 def parse_options(words: Iterable[str]) -> dict[str, str]:
     return {name: value for name, _, value in (word.partition("=") for word in words)}
 
@@ -58,21 +70,42 @@ class Adapter:
     async def put(self, path: str, content: str, *options: str) -> Values:
         return [(await resolve(self._client.put(path, content, **self._parse_write_options(options))))]
 
-    async def get(self, path: str) -> Values:
-        content, revision = vars(await resolve(self._client.get(path))).values()
+    async def get(self, path: str, at: lockcell.Point | None = None) -> Values:
+        content, revision = vars(await resolve(self._client.get(path, at=at))).values()
         return [content.decode(), revision]
 
     async def delete(self, path: str, *options: str) -> Values:
         return [(await resolve(self._client.delete(path, **self._parse_write_options(options))))]
 
-    async def list(self, path: str) -> Values:
+    async def list(self, path: str, at: lockcell.Point | None = None) -> Values:
         return [
             entry.name + "/" * (entry.info is None)
-            for entry in (await resolve(self._client.list_directory(path))).entries
+            for entry in (await resolve(self._client.list_directory(path, at=at))).entries
         ]
 
     async def get_files(self, *paths: str) -> Values:
         return describe_snapshot(await resolve(self._client.get_files(paths)))
+
+    async def get_at(self, path: str, point: str) -> Values:
+        return await self.get(path, parse_point(point))
+
+    async def list_at(self, path: str, point: str) -> Values:
+        return await self.list(path, parse_point(point))
+
+    async def get_files_at(self, point: str, *paths: str) -> Values:
+        return describe_snapshot(await resolve(self._client.get_files(paths, at=parse_point(point))))
+
+    async def list_versions(self, path: str, *words: str) -> Values:
+        versions = await collect_items(self._client.list_versions(path, recursive="recursive" in words))
+        return [f"{each.path}:{'deleted' if each.change == 'delete' else each.size}" for each in versions]
+
+    async def list_changes(self, path: str, point: str, *words: str) -> Values:
+        changes = self._client.list_changes(path, parse_point(point), recursive="recursive" in words)
+        return describe_changes(await collect_items(changes))
+
+    async def revert(self, path: str, point: str, *words: str) -> Values:
+        reversion = await resolve(self._client.revert(path, parse_point(point), **dict.fromkeys(words, True)))
+        return describe_changes(reversion.changes)
 
     async def move(self, source: str, target: str, content: str) -> Values:
         transaction = lockcell.Transaction().require_exists(source).require_absent(target)

@@ -247,6 +247,26 @@ async def test_jeopardy_cancels_a_handler_and_restarts_it(cell: LocalCell, clien
 
 
 @with_client
+async def test_leader_is_cancelled_before_its_successor_starts(cell: LocalCell, client: aio.Client) -> None:
+    steps: list[str] = []
+
+    async def lead(name: str, _: aio.Ownership) -> None:
+        steps.append(f"start {name}")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await asyncio.sleep(0.1)
+            steps.append(f"end {name}")
+
+    first, second = [await client.join_election("/leader", functools.partial(lead, name)) for name in "ab"]
+    await wait_until(lambda: steps)
+    await first.drain()
+    await wait_until(lambda: len(steps) == 3)
+    await second.drain()
+    assert steps == ["start a", "end a", "start b", "end b"]
+
+
+@with_client
 async def test_handler_that_cancels_itself_is_reported(cell: LocalCell, client: aio.Client) -> None:
     async def raise_cancellation(_: aio.Shard) -> None:
         raise asyncio.CancelledError

@@ -133,6 +133,6 @@ def test_worker_waits_for_its_access_rule_after_a_restore(
         client.join_group("/group", lockcell.Shard.wait_until_stopped, lease=60) as worker,
     ):
         cell.restore("cell.backup")
-        wait_until(lambda: worker._core._has_stopped or caplog.text.count("joins group") > 1)
+        wait_until(lambda: worker._core._has_stopped or caplog.text.count("joins '/group' again") > 1)
         cell.run_command("acl", "set", "/group", "worker", "read,write,lock")
         wait_until(lambda: worker._core._has_stopped or client.get_group("/group").workers)

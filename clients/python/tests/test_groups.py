@@ -25,6 +25,11 @@ def serve_shard(shard: lockcell.Shard) -> None:
     shard.wait_until_stopped()
 
 
+def get_membership(worker: lockcell.Worker) -> Membership:
+    assert isinstance(worker._core._participation, Membership)
+    return worker._core._participation
+
+
 def wait_for_owners(table: lockcell.ShardTable, expected_counts: dict[str, int]) -> None:
     while True:
         revision = table.revision
@@ -352,9 +357,9 @@ def test_prepare_timeout_includes_the_time_before_the_grant(client: lockcell.Cli
         wait_until(lambda: list(client.list_shards(GROUP)))
         with client.join_group(GROUP, serve_shard, prepare=hang, lease=60) as successor:
             client.cordon_worker(GROUP, "owner")
-            wait_until(lambda: successor._core._membership._preparations)
-            successor._core._membership._preparations[0].started_at = read_clock() - 600
-            owner._core._membership.stop()
+            wait_until(lambda: get_membership(successor)._preparations)
+            get_membership(successor)._preparations[0].started_at = read_clock() - 600
+            get_membership(owner).stop()
             wait_until(lambda: [shard.state for shard in client.list_unserved_shards(GROUP)] == ["failing"])
 
 
@@ -443,7 +448,7 @@ def test_slow_handler_of_a_stopped_worker_keeps_only_its_own_shard(
     worker = client.join_group(GROUP, serve_slowly, name="a", lease=60)
     cell.resources.callback(may_return.set)
     wait_for_owners(table, {"a": 4})
-    membership = worker._core._membership
+    membership = get_membership(worker)
     wait_until(lambda: len(shards) == 2 and 2 in [task.index for task in membership._tasks.copy().values()])
     if cause == "jeopardy":
         with monkeypatch.context() as patch:

@@ -23,6 +23,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, UnservedShard, WorkerInfo
+from ._history import Change, Point, Reversion, Version
 from ._lease import SessionState
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
 from ._quotas import Quota
@@ -30,12 +31,13 @@ from ._snapshot import Snapshot
 from ._threaded.client import Client
 from ._threaded.files import Mirror, Watch
 from ._threaded.sessions import Lock, Session
-from ._threaded.shards import Preparation, Shard, ShardTable, Worker
+from ._threaded.shards import Ownership, Preparation, Shard, ShardTable, Worker
 from ._traffic import Traffic, TrafficRow
 from ._transaction import Transaction
 
 __all__ = [
     "AlreadyHeldError",
+    "Change",
     "Client",
     "Credentials",
     "DirectoryEntry",
@@ -59,12 +61,15 @@ __all__ = [
     "Mirror",
     "NotFoundError",
     "OutcomeUnknownError",
+    "Ownership",
     "PermissionDeniedError",
+    "Point",
     "Preparation",
     "Quota",
     "QuotaExceededError",
     "RejectedError",
     "RequestIdReusedError",
+    "Reversion",
     "RevisionMismatchError",
     "Session",
     "SessionExpiredError",
@@ -82,6 +87,7 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "UnservedShard",
+    "Version",
     "Watch",
     "Worker",
     "WorkerInfo",

@@ -6,16 +6,19 @@ It is an attribute of the CancelledError and not a subclass, which asyncio.timeo
 import asyncio
 from collections.abc import Callable
 
-from ._errors import OutcomeUnknownError, UnavailableError
+from ._errors import OutcomeUnknownError, UnavailableError, create_unknown_outcome
 
-_ATTRIBUTE_NAME = "_lockcell_create_write_error"
-
-_ErrorFactory = Callable[[], UnavailableError | OutcomeUnknownError]
+_ATTRIBUTE_NAME = "_lockcell_write"
 
 
-def attach_write_error(cancellation: asyncio.CancelledError, create_error: _ErrorFactory) -> None:
-    """The first call for `cancellation` takes precedence."""
-    vars(cancellation).setdefault(_ATTRIBUTE_NAME, create_error)
+def attach_write_error(
+    cancellation: asyncio.CancelledError,
+    *,
+    may_take_effect: bool,
+    claim_request_id: Callable[[], str | None] = lambda: None,
+) -> None:
+    """The first call for `cancellation` takes precedence. get_write_error() calls `claim_request_id`."""
+    vars(cancellation).setdefault(_ATTRIBUTE_NAME, (may_take_effect, claim_request_id))
 
 
 def get_write_error(error: asyncio.CancelledError | TimeoutError) -> UnavailableError | OutcomeUnknownError:
@@ -28,7 +31,11 @@ def get_write_error(error: asyncio.CancelledError | TimeoutError) -> Unavailable
     Catch `error` around one write. That of asyncio.gather() describes only one of its writes.
     """
     cancellation = error.__cause__ if isinstance(error, TimeoutError) else error
-    create_error: _ErrorFactory | None = getattr(cancellation, _ATTRIBUTE_NAME, None)
-    if create_error is None:
+    if not hasattr(cancellation, _ATTRIBUTE_NAME):
         return OutcomeUnknownError(f"{error!r} does not stem from a write, so it has no outcome of one")
-    return create_error()
+    may_take_effect, claim_request_id = getattr(cancellation, _ATTRIBUTE_NAME)
+    if not may_take_effect:
+        return UnavailableError("the write was cancelled, and had no effect")
+    return create_unknown_outcome(
+        "the write was cancelled, and may have taken effect or may still", claim_request_id()
+    )

@@ -1,12 +1,12 @@
 """The client of one cell."""
 
-import enum
 import os
 import ssl
 import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import Self
+from urllib.parse import urlencode
 
 from ._asyncio_runtime import AsyncioRuntime
 from ._clock import read_clock
@@ -14,9 +14,20 @@ from ._credentials import Credentials
 from ._endpoint import ConnectionOptions
 from ._errors import StaleSequencerError
 from ._groups import GroupMethods
+from ._history import HistoryMethods, Point, encode_point
 from ._lease import Lease, SessionState
 from ._mirror import Mirror
-from ._models import EphemeralOwner, Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
+from ._models import (
+    NO_FENCE,
+    EphemeralOwner,
+    File,
+    Listing,
+    LockState,
+    OptionalFence,
+    encode_fence,
+    parse_directory_entry,
+    parse_lock_claim,
+)
 from ._mutexes import release_owned_mutexes
 from ._opening import opens_resource
 from ._quotas import QuotaMethods
@@ -33,12 +44,7 @@ from ._writer import Writer
 _DEFAULT_ENDPOINTS = tuple(f"127.0.0.1:{port}" for port in range(7501, 7506))
 
 
-class _Default(enum.Enum):
-    # The default of `fence` is not None, which is what a failed try_acquire() returns.
-    NO_FENCE = enum.auto()
-
-
-class Client(GroupMethods, QuotaMethods, TrafficMethods):
+class Client(GroupMethods, HistoryMethods, QuotaMethods, TrafficMethods):
     """A client of one cell. The tasks of one event loop can share it; create a new one after a fork.
 
     `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every
@@ -83,17 +89,20 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         self._sessions: set[Session] = set()
         self._workers = set()
 
-    async def get(self, path: str) -> File:
-        """Return the file, or raise NotFoundError."""
-        response = await self._transport.send(Request("GET", build_target("files", path)))
+    async def get(self, path: str, *, at: Point | None = None) -> File:
+        """Return the file, or raise NotFoundError. `at` is a past revision, a datetime or an age."""
+        response = await self._transport.send(
+            Request("GET", build_target("files", path, at=encode_point(at)))
+        )
         return File(response.body, int(response.headers["etag"].strip('"')))
 
-    async def get_files(self, paths: Iterable[str]) -> Snapshot:
+    async def get_files(self, paths: Iterable[str], *, at: Point | None = None) -> Snapshot:
         """Return those of up to 128 files that exist, at one revision, or raise TooLargeError above 2 MiB."""
         if isinstance(paths, str):
             raise TypeError(f"paths is the string {paths!r}, expected a list of paths")
-        start_time = time.time()
-        body = (await self._transport.send(Request("POST", "/v1/reads", {"paths": list(paths)}))).parse_json()
+        start_time = time.time() if at is None else 0
+        target = "/v1/reads" if at is None else "/v1/reads?" + urlencode({"at": encode_point(at)})
+        body = (await self._transport.send(Request("POST", target, {"paths": list(paths)}))).parse_json()
         files: dict[str, File] = {}
         apply_entries(files, body["files"])
         return Snapshot(files, int(body["revision"]), start_time)
@@ -110,7 +119,7 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         *,
         if_revision: int | None = None,
         if_absent: bool = False,
-        fence: Fence | _Default = _Default.NO_FENCE,
+        fence: OptionalFence = NO_FENCE,
         ephemeral: EphemeralOwner | None = None,
         request_id: str | None = None,
     ) -> int:
@@ -119,7 +128,7 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         The file is deleted when the session `ephemeral` ends. Pass `request_id` to repeat a call safely,
         after OutcomeUnknownError or a restart of the process.
         """
-        parameters, headers = _encode_fence(fence), _encode_conditions(if_revision, if_absent)
+        parameters, headers = encode_fence(fence), _encode_conditions(if_revision, if_absent)
         if ephemeral:
             parameters["ephemeral_session_id"] = str(ephemeral.id)
             headers["Lockcell-Ephemeral-Session-Secret"] = ephemeral.secret
@@ -131,11 +140,11 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         path: str,
         *,
         if_revision: int | None = None,
-        fence: Fence | _Default = _Default.NO_FENCE,
+        fence: OptionalFence = NO_FENCE,
         request_id: str | None = None,
     ) -> int:
         """Delete the file and return the revision of the deletion, or raise NotFoundError."""
-        target = build_target("files", path, **_encode_fence(fence))
+        target = build_target("files", path, **encode_fence(fence))
         return await self._mutate(
             Request("DELETE", target, headers=_encode_conditions(if_revision)), request_id
         )
@@ -144,14 +153,19 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         """Apply `transaction` atomically and return its revision."""
         return await self._mutate(Request("POST", "/v1/transactions", transaction.to_json()), request_id)
 
-    async def list_directory(self, path: str, *, recursive: bool = False) -> Listing:
+    async def list_directory(self, path: str, *, recursive: bool = False, at: Point | None = None) -> Listing:
         """Return all entries. With `recursive` they are the files below `path`, by relative path."""
-        pages = [page async for page in self.list_pages(path, recursive=recursive)]
+        pages = [page async for page in self.list_pages(path, recursive=recursive, at=at)]
         return Listing([entry for page in pages for entry in page.entries], pages[0].revision)
 
-    async def list_pages(self, path: str, *, recursive: bool = False) -> AsyncIterator[Listing]:
-        """Yield the entries of list_directory() one page at a time, each read at its own revision."""
-        async for page in self._transport.read_pages("directories", path, recursive=recursive):
+    async def list_pages(
+        self, path: str, *, recursive: bool = False, at: Point | None = None
+    ) -> AsyncIterator[Listing]:
+        """Yield the entries of list_directory() in pages. Without `at`, each has its own revision."""
+        pinned_fields = {} if at is None else {"at": "revision"}
+        async for page in self._transport.read_pages(
+            "directories", path, pinned_fields, recursive=recursive, at=encode_point(at)
+        ):
             yield Listing([parse_directory_entry(entry) for entry in page["entries"]], int(page["revision"]))
 
     @opens_resource
@@ -229,12 +243,6 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
 
     async def _mutate(self, request: Request, request_id: str | None) -> int:
         return int((await self._writer.send(request, request_id)).parse_json()["revision"])
-
-
-def _encode_fence(fence: Fence | _Default | None) -> dict[str, str]:
-    if fence is None:
-        raise TypeError("fence is None; check the result of try_acquire() before writing")
-    return {} if fence is _Default.NO_FENCE else {"lock": fence.path, "sequencer": str(fence.sequencer)}
 
 
 def _encode_conditions(if_revision: int | None, if_absent: bool = False) -> dict[str, str]:

@@ -95,10 +95,10 @@ class RequestIdReusedError(RejectedError):
 
 
 class HistoryCompactedError(RejectedError):
-    """The events after the watch's revision are no longer retained. Read the state again.
+    """A point of the past, or the events after a watch's revision, are no longer retained.
 
-    `oldest_revision` is the lowest `after_revision` that a watch accepts. It is None if the watch failed for
-    another reason than the age of its revision.
+    `oldest_revision` is the lowest revision that the call accepts. It is None if the call failed for another
+    reason than the age of its revision.
     """
 
     code = "history_compacted"
@@ -129,6 +129,12 @@ _ERROR_TYPES: dict[str, type[LockcellError]] = {
     "overloaded": UnavailableError,
     "outcome_unknown": OutcomeUnknownError,
 }
+
+
+def create_unknown_outcome(message: str, request_id: str | None) -> OutcomeUnknownError:
+    error = OutcomeUnknownError(message)
+    error.request_id = request_id
+    return error
 
 
 def parse_error(body: dict[str, Any]) -> LockcellError:

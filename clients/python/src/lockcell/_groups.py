@@ -1,4 +1,4 @@
-"""The methods of Client that concern shard groups."""
+"""The methods of Client that concern shard groups and elections."""
 
 import inspect
 import os
@@ -6,6 +6,7 @@ import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Unpack
 
+from ._election import Candidacy, ElectionConfig
 from ._group_models import (
     Group,
     GroupInfo,
@@ -18,9 +19,10 @@ from ._group_models import (
     parse_shard_owner,
     parse_unserved_shard,
 )
-from ._membership import WorkerConfig
+from ._membership import Membership, WorkerConfig
 from ._models import Json
 from ._opening import opens_resource
+from ._ownership import Ownership
 from ._preparation import Preparation
 from ._shard import Shard
 from ._shard_table import ShardTable
@@ -153,17 +155,45 @@ class GroupMethods:
         _check_coroutine_function("handler", handler)
         if prepare is not None:
             _check_coroutine_function("prepare", prepare)
-        name = name or f"{socket.gethostname()}:{os.getpid()}"
+        name = name or _get_default_name()
         fields = {"weight": weight, "value": value, **encode_settings(settings)}
         if shard_count is not None:
             fields["shard_count"] = shard_count
         if labels:
             fields["labels"] = dict(labels)
         config = WorkerConfig(path, name, lease, fields, handler, prepare, host or socket.gethostname())
-        return await Worker(self._transport, config, self._workers)._open()
+        return await Worker(
+            self._transport, name, path, lambda: Membership(self._transport, config), self._workers
+        )._open()
+
+    @opens_resource
+    async def join_election(
+        self,
+        path: str,
+        handler: Callable[[Ownership], Awaitable[object]],
+        *,
+        name: str = "",
+        value: str = "",
+        lease: float = 12.0,
+    ) -> Worker:
+        """Add a candidate for the lock at `path`, which runs `handler` as join_group() does while it leads.
+
+        get_lock() shows the leader's `name` and `value`. A handler that ends by itself resigns, and the
+        candidate joins the end of the queue about a second later.
+        """
+        _check_coroutine_function("handler", handler)
+        config = ElectionConfig(path, name or _get_default_name(), value, lease, handler)
+        worker = Worker(
+            self._transport, config.name, path, lambda: Candidacy(self._transport, config), self._workers
+        )
+        return await worker._open()
 
     async def _change_group(self, method: str, target: str, body: Json | None = None) -> None:
         await self._writer.send(Request(method, target, body), None)
+
+
+def _get_default_name() -> str:
+    return f"{socket.gethostname()}:{os.getpid()}"
 
 
 def _check_coroutine_function(name: str, function: object) -> None:

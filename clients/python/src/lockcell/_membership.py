@@ -17,8 +17,9 @@ from ._errors import (
 )
 from ._lease import Lease, SessionState, logger
 from ._models import Json
+from ._ownership import draw_retry_delay
 from ._preparation import PreparationTask, Preparer
-from ._shard import Handler, ShardSteps, ShardTask, draw_retry_delay
+from ._shard import Handler, ShardSteps, ShardTask
 from ._transport import Request, Transport, build_target
 from ._watch import Watch, open_watch
 
@@ -42,7 +43,7 @@ class WorkerConfig:
 
 
 class Membership:
-    """One call of join(), and then one of serve(), must follow its creation. Safe for concurrent use."""
+    """The Participation of a worker in a shard group. Safe for concurrent use."""
 
     def __init__(self, transport: Transport, config: WorkerConfig) -> None:
         self._transport, self._config = transport, config
@@ -61,7 +62,6 @@ class Membership:
         self._watch: Watch | None = None
 
     async def join(self) -> None:
-        """Create a session, and join the group with it."""
         name, duration = self._config.name, self._config.lease
         self._lease = await Lease.create(self._transport, name, duration, on_change=self._apply_lease_state)
         try:
@@ -71,11 +71,10 @@ class Membership:
                 self._watch = await self._open_watch()
             await self._send_join()
         except BaseException:
-            await self.cancel_join()
+            await self.close_session()
             raise
 
-    async def cancel_join(self) -> None:
-        """End the membership, in place of serve()."""
+    async def close_session(self) -> None:
         self.stop()
         await self._lease.close(self._transport.attempt_timeout)
 
@@ -97,10 +96,6 @@ class Membership:
             with self._changed:
                 await self._changed.wait_for(lambda: self._running_count == 0)
             await self._lease.close()
-
-    async def repeat_close(self) -> None:
-        """Follows serve(). The cell keeps a session through an outage, and counts its expiry as a crash."""
-        await self._lease.close(self._transport.attempt_timeout)
 
     def leave(self) -> None:
         """Make the cell revoke every shard, after it has chosen the next owner."""

@@ -1,6 +1,7 @@
 """Results of reads, and their construction from the JSON of the HTTP API."""
 
 import base64
+import enum
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Protocol
@@ -16,6 +17,21 @@ class Fence(Protocol):
 
     @property
     def sequencer(self) -> int: ...
+
+
+class _Default(enum.Enum):
+    NO_FENCE = enum.auto()
+
+
+# The default of a parameter `fence` is not None, which is what a failed try_acquire() returns.
+NO_FENCE = _Default.NO_FENCE
+OptionalFence = Fence | _Default
+
+
+def encode_fence(fence: OptionalFence | None) -> dict[str, str]:
+    if fence is None:
+        raise TypeError("fence is None; check the result of try_acquire() before writing")
+    return {} if isinstance(fence, _Default) else {"lock": fence.path, "sequencer": str(fence.sequencer)}
 
 
 class EphemeralOwner(Protocol):
@@ -119,16 +135,17 @@ def _get_optional_integer(body: Json, field: str) -> int | None:
 
 
 def parse_directory_entry(body: Json) -> DirectoryEntry:
-    if body["is_directory"]:
-        return DirectoryEntry(body["name"], None)
-    info = FileInfo(
+    return DirectoryEntry(body["name"], None if body["is_directory"] else parse_file_info(body))
+
+
+def parse_file_info(body: Json) -> FileInfo:
+    return FileInfo(
         size=body["size"],
         checksum=int(body["checksum"], 16),
         create_revision=int(body["create_revision"]),
         modify_revision=int(body["modify_revision"]),
         ephemeral_session_id=_get_optional_integer(body, "ephemeral_session_id"),
     )
-    return DirectoryEntry(body["name"], info)
 
 
 def parse_lock_claim(body: Json) -> LockClaim:

@@ -14,7 +14,7 @@ from ._errors import (
 )
 from ._group_models import ShardOwner, parse_shard_owner
 from ._models import Event
-from ._shard import draw_retry_delay
+from ._ownership import draw_retry_delay
 from ._transport import Transport
 from ._watch import Watch, open_watch
 

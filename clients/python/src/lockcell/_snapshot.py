@@ -9,7 +9,8 @@ from ._models import File, Json
 class Snapshot(Mapping[str, File]):
     """An immutable mapping from absolute paths to the files that the cell had at `revision`.
 
-    It reflects every write that was acknowledged before `confirmed_at`, a value of time.time().
+    It reflects every write that was acknowledged before `confirmed_at`, a value of time.time(), which is
+    0 for a read of the past.
     """
 
     def __init__(self, files: dict[str, File], revision: int, confirmed_at: float) -> None:

@@ -106,7 +106,7 @@ class Copies:
     cell_id: str | None = None
 
 
-def build_target(route: str, path: str, **parameters: str | int | None) -> str:
+def build_target(route: str, path: str, /, **parameters: str | int | None) -> str:
     """Return the URL of the file or lock at `path`, without the parameters that are None."""
     if not path.startswith("/"):
         raise InvalidArgumentError(f"path {path!r} does not start with a slash")
@@ -222,14 +222,25 @@ class Transport:
     async def read_json(self, target: str) -> Json:
         return (await self.send(Request("GET", target))).parse_json()
 
-    async def read_pages(self, route: str, path: str, **parameters: str | int | None) -> AsyncIterator[Json]:
-        """Yield each page of a listing. There is at least one."""
+    async def read_pages(
+        self,
+        route: str,
+        path: str,
+        pinned_fields: Mapping[str, str] | None = None,
+        /,
+        **parameters: str | int | None,
+    ) -> AsyncIterator[Json]:
+        """Yield each page of a listing. There is at least one.
+
+        `pinned_fields` maps parameters to the fields of a page from which the next request takes them.
+        """
         page_token = None
         while page_token != "":
             target = build_target(route, path, **parameters, page_token=page_token)
             page = await self.read_json(target)
             yield page
             page_token = page["next_page_token"]
+            parameters |= {name: page[field] for name, field in (pinned_fields or {}).items()}
 
     async def retry(
         self, attempt: Callable[[Endpoint, float], Awaitable[_Result]], deadline: float

@@ -26,7 +26,7 @@ class _Stream:
         self.loan = loan
         # It also closes the connection of a watch that the application has dropped.
         self.close = weakref.finalize(self, _close_connection, loan)
-        self.close.atexit = False
+        self.close.atexit = False  # type: ignore[misc, unused-ignore]  # Its stub may be wrong.
         self._lines: deque[bytes] = deque()
         self._incomplete_line = b""
         self._events: list[Event] = []

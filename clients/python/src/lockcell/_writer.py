@@ -14,6 +14,7 @@ from ._errors import (
     SessionExpiredError,
     UnauthenticatedError,
     UnavailableError,
+    create_unknown_outcome,
 )
 from ._lease import Lease, SessionState
 from ._request_ids import KeyedId, NumberedId, RequestNumbers
@@ -30,7 +31,6 @@ _CANCELLED_RESULT_WRITE_COUNT = 1024
 # OutcomeUnknownError.request_id of a numbered request: the session ID, the number and the secret.
 _NUMBERED_ID_FORMAT = "lockcell-session:{}:{}:{}"
 _NUMBERED_ID_PATTERN = re.compile(_NUMBERED_ID_FORMAT.format(r"(\d+)", r"(\d+)", r"(\w+)"))
-_CANCELLED_MESSAGE = "the write was cancelled, and may have taken effect or may still"
 
 
 class Writer:
@@ -55,9 +55,7 @@ class Writer:
             return await self._send_repeatable(request, request_id)
         except asyncio.CancelledError as cancellation:
             # This applies unless an inner handler has found that a copy may have been executed.
-            attach_write_error(
-                cancellation, lambda: UnavailableError("the write was cancelled and had no effect")
-            )
+            attach_write_error(cancellation, may_take_effect=False)
             raise
 
     async def _send_repeatable(self, request: Request, request_id: str) -> Response:
@@ -69,7 +67,7 @@ class Writer:
                 raise  # A cell with TLS has executed no request of a client without a certificate.
             # Unlike a rejection by the cell, these errors precede the lookup of the stored result.
             message = f"an earlier call with this request_id may have taken effect: {error}"
-            raise _create_unknown_outcome(message, request_id) from error
+            raise create_unknown_outcome(message, request_id) from error
 
     async def _send_with_id(self, request: Request, request_id: str) -> Response:
         try:
@@ -81,7 +79,7 @@ class Writer:
             error.request_id = request_id
             raise
         except asyncio.CancelledError as cancellation:
-            attach_write_error(cancellation, lambda: _create_unknown_outcome(_CANCELLED_MESSAGE, request_id))
+            attach_write_error(cancellation, may_take_effect=True, claim_request_id=lambda: request_id)
             raise
 
     async def close(self) -> None:
@@ -148,9 +146,8 @@ class Writer:
                 self._cancelled_ids.append((self._write_count + _CANCELLED_RESULT_WRITE_COUNT, request_id))
                 attach_write_error(
                     cancellation,
-                    lambda: _create_unknown_outcome(
-                        _CANCELLED_MESSAGE, self._retain_result(lease, request_id)
-                    ),
+                    may_take_effect=True,
+                    claim_request_id=lambda: self._retain_result(lease, request_id),
                 )
             raise
         finally:
@@ -191,9 +188,3 @@ class Writer:
         )
         error.is_final = True
         raise error
-
-
-def _create_unknown_outcome(message: str, request_id: str) -> OutcomeUnknownError:
-    error = OutcomeUnknownError(message)
-    error.request_id = request_id
-    return error

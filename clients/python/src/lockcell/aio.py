@@ -3,6 +3,7 @@
 from ._cancellation import get_write_error
 from ._client import Client
 from ._mirror import Mirror
+from ._ownership import Ownership
 from ._preparation import Preparation
 from ._session import Lock, Session
 from ._shard import Shard
@@ -14,6 +15,7 @@ __all__ = [
     "Client",
     "Lock",
     "Mirror",
+    "Ownership",
     "Preparation",
     "Session",
     "Shard",

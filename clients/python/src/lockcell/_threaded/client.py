@@ -11,7 +11,7 @@ from .._group_models import GroupSettings
 from .files import Mirror, Watch
 from .runtime import ThreadRuntime, run_blocking
 from .sessions import Session
-from .shards import Preparation, Shard, ShardTable, Worker
+from .shards import Ownership, Preparation, Shard, ShardTable, Worker
 from .wrapping import ClosingWrapper, wrap_factory, wrap_iterator, wrap_method
 
 
@@ -58,6 +58,10 @@ class Client(ClosingWrapper[_Core]):
     list_pages = wrap_iterator(_Core.list_pages)
     watch = wrap_factory(_Core.watch, Watch)
     mirror = wrap_factory(_Core.mirror, Mirror)
+
+    list_versions = wrap_iterator(_Core.list_versions)
+    list_changes = wrap_iterator(_Core.list_changes)
+    revert = wrap_method(_Core.revert)
 
     create_session = wrap_factory(_Core.create_session, Session)
     get_lock = wrap_method(_Core.get_lock)
@@ -121,6 +125,24 @@ class Client(ClosingWrapper[_Core]):
             **settings,
         )
         return Worker(run_blocking(opening))
+
+    def join_election(
+        self,
+        path: str,
+        handler: Callable[[Ownership], object],
+        *,
+        name: str = "",
+        value: str = "",
+        lease: float = 12.0,
+    ) -> Worker:
+        """Add a candidate for the lock at `path`, which calls `handler` on a thread while it leads.
+
+        `handler` must return when its ownership is no longer active. If it returns earlier, it resigns.
+        """
+        wrapped = _wrap_callback("handler", handler, Ownership)
+        return Worker(
+            run_blocking(self._core.join_election(path, wrapped, name=name, value=value, lease=lease))
+        )
 
 
 def _wrap_callback(

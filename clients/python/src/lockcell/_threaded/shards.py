@@ -1,9 +1,9 @@
-"""Workers and routers of shard groups."""
+"""Workers and routers of shard groups, and candidates in elections."""
 
 from collections.abc import Callable
 from typing import Any, Self, TypeVar
 
-from .. import _preparation, _shard, _shard_table, _worker
+from .. import _ownership, _preparation, _shard, _shard_table, _worker
 from .._errors import LockcellError
 from .._group_models import ShardOwner
 from .runtime import run_blocking
@@ -12,16 +12,12 @@ from .wrapping import ClosingWrapper, Wrapper, wrap_method
 _Result = TypeVar("_Result")
 
 
-class Shard(Wrapper[_shard.Shard]):
-    """One period of ownership of a shard. Pass it as `fence` to mutations, and `sequencer` to other services.
+class Ownership(Wrapper[_ownership.Ownership]):
+    """One period of leadership. Pass it as `fence` to mutations, and `sequencer` to other services."""
 
-    `path` is the shard's lock, and `prepared` is the result of the worker's `prepare`.
-    """
-
-    def __init__(self, core: _shard.Shard) -> None:
+    def __init__(self, core: _ownership.Ownership) -> None:
         super().__init__(core)
-        self.index, self.path, self.sequencer = core.index, core.path, core.sequencer
-        self.prepared: Any = core.prepared
+        self.path, self.sequencer = core.path, core.sequencer
 
     @property
     def is_active(self) -> bool:
@@ -30,13 +26,25 @@ class Shard(Wrapper[_shard.Shard]):
 
     @property
     def valid_for(self) -> float:
-        """Seconds for which a running handler keeps the shard, even if all renewals fail. Afterwards 0."""
+        """Seconds for which a running handler keeps the lock, even if all renewals fail. Afterwards 0."""
         return self._core.valid_for
 
-    wait_until_stopped = wrap_method(_shard.Shard.wait_until_stopped)
+    wait_until_stopped = wrap_method(_ownership.Ownership.wait_until_stopped)
 
     def __repr__(self) -> str:
         return repr(self._core)
+
+
+class Shard(Ownership):
+    """One period of ownership of a shard. Pass it as `fence` to mutations, and `sequencer` to other services.
+
+    `path` is the shard's lock, and `prepared` is the result of the worker's `prepare`.
+    """
+
+    def __init__(self, core: _shard.Shard) -> None:
+        super().__init__(core)
+        self.index = core.index
+        self.prepared: Any = core.prepared
 
 
 class Preparation(Wrapper[_preparation.Preparation]):
@@ -58,13 +66,13 @@ class Preparation(Wrapper[_preparation.Preparation]):
 
 
 class Worker(Wrapper[_worker.Worker]):
-    """A member of a group, from Client.join_group(). Safe for concurrent use.
+    """A participant, from Client.join_group() or join_election(). Safe for concurrent use.
 
     It joins again by itself if its session expires. As a context manager it drains itself.
     """
 
     def start_drain(self) -> None:
-        """Start to leave the group. A signal handler or a shard's handler may call this."""
+        """Start to leave. A signal handler, or a handler of the worker, may call this."""
         self._core.start_drain()
 
     wait = wrap_method(_worker.Worker.wait)
