@@ -169,8 +169,8 @@ run_modules_race() { run_modules "${race_flags[@]}"; }
 run_python() {
   require_python_programs
   cd clients/python
-  ruff check
-  ruff format --check
+  ruff check --config pyproject.toml . ../../examples/asyncio-worker
+  ruff format --check --config pyproject.toml . ../../examples/asyncio-worker
   mypy
   pytest --quiet --durations 5 --junit-xml "$output_directory/python.xml"
 }

@@ -59,7 +59,7 @@ func (s *scenario) injectFault(words []string) {
 	case "revoke": // $SESSION_ID
 		s.revokeSessions(words[1])
 	case "replace_ca":
-		s.replaceAuthority()
+		s.cell.ReplaceAuthority(s.clientFiles)
 	case "restore":
 		s.restoreCell()
 	default:
@@ -115,41 +115,6 @@ func (s *scenario) revokeSessions(variable string) {
 		require.NoError(s.t, err)
 		require.NoError(s.t, operator.RevokeSession(celltest.NewContext(s.t), client.SessionID(id)))
 	}
-}
-
-// replaceAuthority follows the procedure of docs/security.md.
-func (s *scenario) replaceAuthority() {
-	const reloadDelay = 2 * time.Second
-	previous, next := s.cell.Authority, pkitest.NewAuthority(s.t)
-	filesByName := map[string]pki.Files{"worker": s.clientFiles, "operator": s.cell.OperatorFiles}
-	for _, replica := range s.cell.Replicas {
-		filesByName[replica.Name] = findTLSFiles(replica)
-	}
-	for _, step := range []func(name string, files pki.Files){
-		func(_ string, files pki.Files) { pkitest.WriteBundle(s.t, files.CA, previous, next) },
-		func(name string, files pki.Files) {
-			role := pki.RoleReplica
-			if name == "worker" || name == "operator" {
-				role = pki.RoleOperator
-			}
-			next.Reissue(files, name, role)
-		},
-		func(_ string, files pki.Files) { pkitest.WriteBundle(s.t, files.CA, next) },
-	} {
-		for name, files := range filesByName {
-			step(name, files)
-		}
-		time.Sleep(reloadDelay)
-	}
-}
-
-func findTLSFiles(replica *localcell.Replica) pki.Files {
-	values := map[string]string{}
-	for _, argument := range replica.Arguments {
-		name, value, _ := strings.Cut(argument, "=")
-		values[name] = value
-	}
-	return pki.Files{CA: values["--tls-ca"], Certificate: values["--tls-cert"], Key: values["--tls-key"]}
 }
 
 func (s *scenario) restoreCell() {

@@ -1,3 +1,3 @@
-// Package languages tests that workers in Go, Python and Node share one shard group. It also runs the tests, the guide
-// and the example of the Java client.
+// Package languages tests that workers in Go, Java, Python and Node share one shard group. It also runs the tests and
+// the guide of the Java client.
 package languages

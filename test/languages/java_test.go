@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -43,18 +44,24 @@ func formatTLSVariables(prefix string, files pki.Files) []string {
 	}
 }
 
-func newJavaCommand(t *testing.T, cell *celltest.Cell, program string, arguments ...string) *exec.Cmd {
+func newWorkerCommand(t *testing.T, cell *celltest.Cell, program string, arguments ...string) *exec.Cmd {
 	t.Helper()
+	var httpAddresses []string
+	for _, replica := range cell.Replicas {
+		httpAddresses = append(httpAddresses, replica.HTTPAddress)
+	}
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Env = append(append(os.Environ(), formatTLSVariables("LOCKCELL", cell.OperatorFiles)...),
-		"LOCKCELL_HTTP_ENDPOINTS="+cell.Replicas[0].HTTPAddress, "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1")
+		"LOCKCELL_ENDPOINTS="+strings.Join(cell.Endpoints(), ","),
+		"LOCKCELL_HTTP_ENDPOINTS="+strings.Join(httpAddresses, ","),
+		"PYTHONPATH=../../clients/python/src", "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1")
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	return command
 }
 
 func TestJavaUnitTests(t *testing.T) {
 	cell, _ := startCellForJava(t, true)
-	maven := newJavaCommand(t, cell, "mvn", "--batch-mode", "--quiet", "--settings", "debian-settings.xml",
+	maven := newWorkerCommand(t, cell, "mvn", "--batch-mode", "--quiet", "--settings", "debian-settings.xml",
 		"-DfailIfNoTests", "surefire:test")
 	maven.Dir = "../../clients/java"
 	maven.Env = append(maven.Env,
@@ -67,7 +74,9 @@ func TestJavaGuideSamplesRunOutsideTheCheckout(t *testing.T) {
 	directory := t.TempDir()
 	source := fmt.Sprintf(sampleFormat, doctest.ReadCodeBlocks(t, "../../docs/java-client.md", "java"))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "Samples.java"), []byte(source), 0o600))
-	samples := newJavaCommand(t, cell, "java", "-ea", "-cp", classPath, "Samples.java")
+	builtJar, dependencies, _ := strings.Cut(classPath, ":")
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", builtJar, filepath.Join(directory, "client.jar")).Run())
+	samples := newWorkerCommand(t, cell, "java", "-ea", "-cp", "client.jar:"+dependencies, "Samples.java")
 	samples.Dir = directory
 	require.NoError(t, samples.Run())
 	celltest.RequireContent(t, celltest.ConnectClient(t, cell.Endpoints()...), "/state/7", "booked")
@@ -75,7 +84,7 @@ func TestJavaGuideSamplesRunOutsideTheCheckout(t *testing.T) {
 
 func TestJavaExampleWorkerCountsAndDrains(t *testing.T) {
 	cell, _ := startCellForJava(t, false)
-	worker := newJavaCommand(t, cell, "../../examples/java-worker/run", "/counters", "1")
+	worker := newWorkerCommand(t, cell, "../../examples/java-worker/run", "/counters", "1")
 	require.NoError(t, worker.Start())
 	operator := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
 	celltest.WaitUntil(t, func() error {

@@ -52,15 +52,7 @@ func (f *fleet) appendRecords(ctx context.Context, shard shards.Shard) {
 
 func (f *fleet) startProcess(program string, arguments ...string) *exec.Cmd {
 	f.t.Helper()
-	var httpAddresses []string
-	for _, replica := range f.cell.Replicas {
-		httpAddresses = append(httpAddresses, replica.HTTPAddress)
-	}
-	process := exec.CommandContext(f.t.Context(), program, append(arguments, f.stateDirectory)...)
-	process.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src",
-		"LOCKCELL_ENDPOINTS="+strings.Join(f.cell.Endpoints(), ","),
-		"LOCKCELL_HTTP_ENDPOINTS="+strings.Join(httpAddresses, ","))
-	process.Stderr = f.t.Output()
+	process := newWorkerCommand(f.t, f.cell, program, append(arguments, f.stateDirectory)...)
 	require.NoError(f.t, process.Start())
 	f.t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it, unless it has exited.
 	return process
