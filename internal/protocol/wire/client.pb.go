@@ -3303,8 +3303,10 @@ type FileGuard struct {
 	OnlyReplays bool `protobuf:"varint,5,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
 	// path_hashes stands for all paths except those that it lists.
 	InvertsPathHashes bool `protobuf:"varint,6,opt,name=inverts_path_hashes,json=invertsPathHashes,proto3" json:"inverts_path_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Each deletion that a client has requested also counts, unlike that at the end of a session. From state format 6 on.
+	CoversDeletions bool `protobuf:"varint,7,opt,name=covers_deletions,json=coversDeletions,proto3" json:"covers_deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileGuard) Reset() {
@@ -3375,6 +3377,13 @@ func (x *FileGuard) GetOnlyReplays() bool {
 func (x *FileGuard) GetInvertsPathHashes() bool {
 	if x != nil {
 		return x.InvertsPathHashes
+	}
+	return false
+}
+
+func (x *FileGuard) GetCoversDeletions() bool {
+	if x != nil {
+		return x.CoversDeletions
 	}
 	return false
 }
@@ -11483,7 +11492,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x03\x12\r\n" +
-	"\tSEQUENCER\x10\x04\"\x83\x02\n" +
+	"\tSEQUENCER\x10\x04\"\xae\x02\n" +
 	"\tFileGuard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x128\n" +
 	"\x18unchanged_after_revision\x18\x02 \x01(\x04R\x16unchangedAfterRevision\x12\x1f\n" +
@@ -11491,7 +11500,8 @@ const file_client_proto_rawDesc = "" +
 	"pathHashes\x124\n" +
 	"\x16covers_permanent_files\x18\x04 \x01(\bR\x14coversPermanentFiles\x12!\n" +
 	"\fonly_replays\x18\x05 \x01(\bR\vonlyReplays\x12.\n" +
-	"\x13inverts_path_hashes\x18\x06 \x01(\bR\x11invertsPathHashes\"\x91\x02\n" +
+	"\x13inverts_path_hashes\x18\x06 \x01(\bR\x11invertsPathHashes\x12)\n" +
+	"\x10covers_deletions\x18\a \x01(\bR\x0fcoversDeletions\"\x91\x02\n" +
 	"\rFileOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.lockcell.v1.FileOperation.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +

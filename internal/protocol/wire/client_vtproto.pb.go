@@ -2711,6 +2711,16 @@ func (m *FileGuard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoversDeletions {
+		i--
+		if m.CoversDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.InvertsPathHashes {
 		i--
 		if m.InvertsPathHashes {
@@ -11130,6 +11140,9 @@ func (m *FileGuard) SizeVT() (n int) {
 		n += 2
 	}
 	if m.InvertsPathHashes {
+		n += 2
+	}
+	if m.CoversDeletions {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -19876,6 +19889,26 @@ func (m *FileGuard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InvertsPathHashes = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoversDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -43075,6 +43108,26 @@ func (m *FileGuard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InvertsPathHashes = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoversDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

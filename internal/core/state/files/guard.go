@@ -44,7 +44,10 @@ func (t *Table) checkUnchangedSubtree(guard *wire.FileGuard) *wire.Error {
 		if event.Revision <= guard.UnchangedAfterRevision || event.IsLockEvent() {
 			continue
 		}
-		if path := event.GetPath(); strings.HasPrefix(path, prefix) && t.isPathGuarded(guard, path) {
+		isGuardedDeletion := guard.CoversDeletions && t.tx.HasFormat6() &&
+			event.Type == wire.Event_FILE_DELETED && event.Cause == wire.Event_REQUESTED
+		path := event.GetPath()
+		if strings.HasPrefix(path, prefix) && (isGuardedDeletion || t.isPathGuarded(guard, path)) {
 			return wire.NewError(wire.Code_FAILED_PRECONDITION, "file %q was changed at revision %d", path,
 				event.Revision)
 		}
