@@ -32,6 +32,8 @@ paths:
     get:
       operationId: getFile
       summary: Read a file
+      parameters:
+        - $ref: "#/components/parameters/At"
       responses:
         "200":
           description: The content.
@@ -103,6 +105,7 @@ paths:
         - $ref: "#/components/parameters/Path"
         - $ref: "#/components/parameters/PageToken"
         - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/At"
         - name: recursive
           in: query
           description: List every file below the directory, named by its relative path.
@@ -121,6 +124,8 @@ paths:
       operationId: getFiles
       summary: Read several files at one revision
       description: Fails with too_large if the files have more than 2 MiB of content.
+      parameters:
+        - $ref: "#/components/parameters/At"
       requestBody:
         required: true
         content:
@@ -211,6 +216,197 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/TransactionResult" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/versions/{path}:
+    get:
+      operationId: listVersions
+      summary: List one page of the retained versions, newest first
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/Recursive"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page, which may be short or empty even if more follow.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/VersionList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: purgeHistory
+      summary: Delete the retained changes, and keep the current contents
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/Recursive"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      responses:
+        "200":
+          description: The history was purged.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/changes/{path}:
+    get:
+      operationId: listChanges
+      summary: List one page of the files whose contents differ between two points
+      description: |
+        A later page needs the from_revision and the to_revision of the first as its points.
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/Recursive"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page, which may be short or empty even if more follow.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ChangeList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/diffs/{path}:
+    get:
+      operationId: getDifference
+      summary: Compare the contents of one file at two points
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+      responses:
+        "200":
+          description: The difference.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Difference" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/reverts/{path}:
+    post:
+      operationId: revertFiles
+      summary: Write the contents at a point as new versions, and delete the files that were absent then
+      description: |
+        Up to 128 changes with up to 1 MiB have one revision. A concurrent change fails the revert with revision_mismatch.
+        A larger revert uses several transactions, and any failure after the first is outcome_unknown.
+        
+        The cell stores no result. With if_unchanged_after and a revision in `to`, a second copy can only complete the
+        first. Its failure does not show that the first had no effect.
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - name: to
+          in: query
+          required: true
+          description: The point whose contents are restored.
+          schema: { $ref: "#/components/schemas/Point" }
+        - $ref: "#/components/parameters/Recursive"
+        - name: dry_run
+          in: query
+          description: Report the changes and make none.
+          schema: { type: boolean, default: false }
+        - name: atomic
+          in: query
+          description: Fail with too_large if the changes need several transactions.
+          schema: { type: boolean, default: false }
+        - name: if_unchanged_after
+          in: query
+          description: Fail if a file has changed after this revision, except by a copy of this revert.
+          schema: { $ref: "#/components/schemas/Uint64" }
+        - $ref: "#/components/parameters/FenceLock"
+        - $ref: "#/components/parameters/FenceSequencer"
+      responses:
+        "200":
+          description: The files had their old contents again at `revision`.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Reversion" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/retentions:
+    get:
+      operationId: listRetentions
+      summary: List the budgets of the history and their usage
+      responses:
+        "200":
+          description: The default, and then the subtrees in order of path.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RetentionList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/retentions/{path}:
+    patch:
+      operationId: setRetention
+      summary: Give the later changes of a subtree their own budget, or change the default with the path /
+      description: |
+        An omitted limit keeps its value or takes the default. 0 keeps no history.
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                duration_seconds: { type: integer, minimum: 0 }
+                max_bytes: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: The budget was changed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeRetention
+      summary: Return a subtree to the default budget
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      responses:
+        "200":
+          description: The budget was removed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/administrative-history:
+    get:
+      operationId: listAdministrativeChanges
+      summary: List one page of the changes of access rules, quotas, groups, members and the history, newest first
+      parameters:
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/AdministrativeChangeList" }
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
@@ -1147,6 +1343,27 @@ components:
       in: query
       required: true
       schema: { $ref: "#/components/schemas/ShardIndex" }
+    At:
+      name: at
+      in: query
+      description: Read the permanent files at this point. Lockcell-Revision is then its revision, which later pages need.
+      schema: { $ref: "#/components/schemas/Point" }
+    From:
+      name: from
+      in: query
+      required: true
+      description: The point of the old contents.
+      schema: { $ref: "#/components/schemas/Point" }
+    To:
+      name: to
+      in: query
+      description: The point of the new contents. Absent selects the current revision.
+      schema: { $ref: "#/components/schemas/Point" }
+    Recursive:
+      name: recursive
+      in: query
+      description: Include every file below the path.
+      schema: { type: boolean, default: false }
     PageToken:
       name: page_token
       in: query
@@ -1216,7 +1433,7 @@ components:
           description: Sending the same request again is safe and may succeed.
           type: boolean
         sequencer: { $ref: "#/components/schemas/Uint64" } # the existing grant, with already_held
-        oldest_revision: { $ref: "#/components/schemas/Uint64" } # the lowest after_revision, with history_compacted
+        oldest_revision: { $ref: "#/components/schemas/Uint64" } # the lowest after_revision or point, if that was out of range
 
     Revision:
       type: object
@@ -1304,6 +1521,133 @@ components:
         create_revision: { $ref: "#/components/schemas/Uint64" }
         modify_revision: { $ref: "#/components/schemas/Uint64" }
         ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    Point:
+      description: A revision, an RFC 3339 time with an offset, or an age such as 10m.
+      type: string
+      minLength: 1
+
+    Version:
+      type: object
+      additionalProperties: false
+      required: [path, revision, time, principal, change, deleted, size]
+      properties:
+        path: { type: string }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        time: { type: string } # RFC 3339; empty for a version that precedes the retained changes
+        principal: { type: string }
+        change: { type: string, enum: [create, update, delete] }
+        deleted: { type: boolean }
+        size: { type: integer }
+
+    VersionList:
+      type: object
+      additionalProperties: false
+      required: [versions, revision, oldest_revision, oldest_time, next_page_token]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Version" } }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        oldest_revision: { $ref: "#/components/schemas/Uint64" } # the oldest point of the requested files
+        oldest_time: { type: string }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    FileInfo:
+      type: object
+      additionalProperties: false
+      required: [size, checksum, create_revision, modify_revision]
+      properties:
+        size: { type: integer }
+        checksum: { $ref: "#/components/schemas/Hex64" }
+        create_revision: { $ref: "#/components/schemas/Uint64" }
+        modify_revision: { $ref: "#/components/schemas/Uint64" }
+
+    Change:
+      type: object
+      additionalProperties: false
+      required: [path, action]
+      properties:
+        path: { type: string }
+        action: { type: string, enum: [create, update, delete] }
+        old: { $ref: "#/components/schemas/FileInfo" } # only in a ChangeList, like new
+        new: { $ref: "#/components/schemas/FileInfo" }
+
+    ChangeList:
+      type: object
+      additionalProperties: false
+      required: [from_revision, to_revision, changes, next_page_token]
+      properties:
+        from_revision: { $ref: "#/components/schemas/Uint64" }
+        to_revision: { $ref: "#/components/schemas/Uint64" }
+        changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    Difference:
+      type: object
+      additionalProperties: false
+      required: [path, action, from_revision, to_revision, is_binary, diff]
+      properties:
+        path: { type: string }
+        action: { type: string, enum: [create, update, delete, ""] } # empty for equal contents
+        from_revision: { $ref: "#/components/schemas/Uint64" }
+        to_revision: { $ref: "#/components/schemas/Uint64" }
+        is_binary: { type: boolean }
+        diff: { type: string } # in the unified format; empty if is_binary
+
+    Reversion:
+      type: object
+      additionalProperties: false
+      required: [revision, to_revision, is_atomic, changes, ephemeral_files]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" } # the current one after a dry run
+        to_revision: { $ref: "#/components/schemas/Uint64" }
+        is_atomic: { type: boolean }
+        changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
+        ephemeral_files: { type: integer } # not restored, because an ephemeral file has their path
+
+    RetentionList:
+      type: object
+      additionalProperties: false
+      required: [retentions]
+      properties:
+        retentions: { type: array, items: { $ref: "#/components/schemas/Retention" } }
+
+    Retention:
+      type: object
+      additionalProperties: false
+      required: [path, duration_seconds, max_bytes, stored_bytes]
+      properties:
+        path: { type: string }
+        duration_seconds: { type: integer }
+        max_bytes: { type: integer }
+        stored_bytes: { type: integer }
+
+    AdministrativeChangeList:
+      type: object
+      additionalProperties: false
+      required: [changes, next_page_token]
+      properties:
+        changes: { type: array, items: { $ref: "#/components/schemas/AdministrativeChange" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    AdministrativeChange:
+      type: object
+      additionalProperties: false
+      required: [number, revision, time, principal, operation, arguments]
+      properties:
+        number: { $ref: "#/components/schemas/Uint64" }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        time: { type: string }
+        principal: { type: string }
+        operation: { type: string }
+        arguments: { type: array, items: { $ref: "#/components/schemas/Argument" } }
+
+    Argument:
+      type: object
+      additionalProperties: false
+      required: [name, value]
+      properties:
+        name: { type: string }
+        value: { type: string }
 
     Transaction:
       type: object

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/historyclient"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -33,6 +34,7 @@ func getFile(c *call) *wire.Error {
 		return failure
 	}
 	read := &wire.GetFile{Path: c.getPath()}
+	read.At = c.getPoint("at", historyclient.Selection{Path: read.Path})
 	if read.CachedRevision, failure = c.getEntityTag(headerIfNoneMatch); failure != nil {
 		return failure
 	}
@@ -135,5 +137,6 @@ func listDirectory(c *call) *wire.Error {
 		PageSize:  c.parameters.getPageSize(),
 		Recursive: c.parameters.getBool("recursive"),
 	}
+	list.At = c.getPoint("at", historyclient.Selection{Path: list.Path, IsRecursive: true})
 	return respond(c, &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}}, apijson.NewDirectory)
 }

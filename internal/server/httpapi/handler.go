@@ -55,7 +55,7 @@ type Config struct {
 
 type handler struct {
 	Config
-	bufferedBodyBytes, scrapes *sharedBudget
+	bufferedBodyBytes, scrapes, historyJobs *sharedBudget
 }
 
 // NewHandler returns the handler of all HTTP routes. It sets read and write deadlines for each
@@ -71,7 +71,10 @@ func NewHandler(config Config) http.Handler {
 	if config.Metrics == nil {
 		config.Metrics = http.NotFoundHandler()
 	}
-	return &handler{Config: config, bufferedBodyBytes: newSharedBudget(maxBufferedBodyBytes), scrapes: newSharedBudget(maxConcurrentScrapes)}
+	return &handler{
+		Config: config, bufferedBodyBytes: newSharedBudget(maxBufferedBodyBytes),
+		scrapes: newSharedBudget(maxConcurrentScrapes), historyJobs: newSharedBudget(maxHistoryJobs),
+	}
 }
 
 // call is one HTTP request in progress.

@@ -34,18 +34,35 @@ var (
 )
 
 var routes = []route{
-	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, staysOnLoop: true, headers: fileReadHeaders},
+	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, staysOnLoop: true, headers: fileReadHeaders,
+		parameters: []string{"at"}},
 	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, staysOnLoop: true, headers: fileWriteHeaders, hasBody: true,
 		parameters: []string{"lock", "sequencer", "ephemeral_session_id"}},
 	{method: http.MethodDelete, pattern: "/v1/files/*", serve: deleteFile, staysOnLoop: true, headers: fileChangeHeaders,
 		parameters: []string{"lock", "sequencer"}},
 	{method: http.MethodGet, pattern: "/v1/directories/*", serve: listDirectory,
-		parameters: []string{"page_token", "page_size", "recursive"}},
-	{method: http.MethodPost, pattern: "/v1/reads", serve: getFiles, hasBody: true},
+		parameters: []string{"page_token", "page_size", "recursive", "at"}},
+	{method: http.MethodPost, pattern: "/v1/reads", serve: getFiles, hasBody: true, parameters: []string{"at"}},
 	{method: http.MethodGet, pattern: "/v1/trees/*", serve: readTree, staysOnLoop: true, parameters: []string{"cursor"}},
 	{method: http.MethodGet, pattern: "/v1/watch/*", serve: watchPath, staysOnLoop: true, headers: []string{headerLastEventID},
 		parameters: []string{"after_revision", "recursive", "locks"}},
 	{method: http.MethodPost, pattern: "/v1/transactions", serve: commitTransaction, headers: mutationHeaders, hasBody: true},
+
+	{method: http.MethodGet, pattern: "/v1/versions/*", serve: listVersions,
+		parameters: []string{"recursive", "page_token", "page_size"}},
+	{method: http.MethodDelete, pattern: "/v1/versions/*", serve: purgeHistory, headers: mutationHeaders,
+		parameters: []string{"recursive"}},
+	{method: http.MethodGet, pattern: "/v1/changes/*", serve: listChanges,
+		parameters: []string{"from", "to", "recursive", "page_token", "page_size"}},
+	{method: http.MethodGet, pattern: "/v1/diffs/*", serve: getDifference, parameters: []string{"from", "to"}},
+	{method: http.MethodPost, pattern: "/v1/reverts/*", serve: revertFiles,
+		parameters: []string{"to", "recursive", "dry_run", "atomic", "if_unchanged_after", "lock", "sequencer"}},
+	{method: http.MethodGet, pattern: "/v1/retentions", serve: listRetentions},
+	{method: http.MethodPatch, pattern: "/v1/retentions/*", serve: setRetention, headers: mutationHeaders,
+		hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/retentions/*", serve: removeRetention, headers: mutationHeaders},
+	{method: http.MethodGet, pattern: "/v1/administrative-history", serve: listAdministrativeChanges,
+		parameters: pageParameters},
 
 	{method: http.MethodGet, pattern: "/v1/locks/*", serve: getLock, staysOnLoop: true, parameters: []string{"sequencer"}},
 	{method: http.MethodPost, pattern: "/v1/locks/*", serve: acquireLock, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
@@ -103,6 +120,7 @@ var routes = []route{
 	{method: http.MethodGet, pattern: "/page.js", serve: serveAsset("text/javascript", statusPageScript)},
 	{method: http.MethodGet, pattern: "/common.js", serve: serveAsset("text/javascript", statusPageCommonScript)},
 	{method: http.MethodGet, pattern: "/groups.js", serve: serveAsset("text/javascript", statusPageGroupsScript)},
+	{method: http.MethodGet, pattern: "/history.js", serve: serveAsset("text/javascript", statusPageHistoryScript)},
 	{method: http.MethodGet, pattern: "/page.css", serve: serveAsset("text/css", statusPageStyle)},
 }
 

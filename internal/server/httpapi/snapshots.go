@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/historyclient"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -16,7 +17,11 @@ func getFiles(c *call) *wire.Error {
 	if failure := c.decodeBody(&body, maxReadBodyBytes); failure != nil {
 		return failure
 	}
-	return respond(c, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: &wire.GetFiles{Paths: body.Paths}}}, apijson.NewFileList)
+	read := &wire.GetFiles{Paths: body.Paths}
+	if len(read.Paths) > 0 {
+		read.At = c.getPoint("at", historyclient.Selection{Path: read.Paths[0]})
+	}
+	return respond(c, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: read}}, apijson.NewFileList)
 }
 
 func readTree(c *call) *wire.Error {

@@ -22,6 +22,8 @@ var (
 	statusPageCommonScript []byte
 	//go:embed statuspage/groups.js
 	statusPageGroupsScript []byte
+	//go:embed statuspage/history.js
+	statusPageHistoryScript []byte
 	//go:embed statuspage/page.css
 	statusPageStyle []byte
 )

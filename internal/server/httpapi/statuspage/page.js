@@ -9,6 +9,7 @@ import {
 import {
   getGroupSearchTarget, renderGroup, renderGroups, renderShard, renderShards,
 } from "./groups.js";
+import { createHistoryLink, renderDifference, renderVersions } from "./history.js";
 
 const refreshIntervalMs = 2000;
 // Data of this age was not refreshed, as in a hidden tab or on a suspended machine.
@@ -253,6 +254,7 @@ async function renderFiles(target) {
   };
   return [
     createPathHeading("Files", "files", target.path),
+    createElement("p", {}, createHistoryLink("History of this directory", target.path, true)),
     ...addPagers(createTable(page.entries, {
       "Name": createEntryLink,
       "Size": (entry) => (entry.is_directory ? "" : formatBytes(entry.size)),
@@ -263,14 +265,16 @@ async function renderFiles(target) {
 }
 
 async function renderFile(target) {
-  const response = await fetchResponse("files", target.path);
+  const response = await fetchResponse("files", target.path, { at: target.at });
   const content = new Uint8Array(await response.arrayBuffer());
   return [
     createPathHeading("Files", "files", target.path),
+    target.at ? createNotice("warning", `This is the file at ${target.at}. The current one may differ.`) : "",
     createFields({
       "Size": formatBytes(content.byteLength),
       "Modify revision": response.headers.get("ETag").replaceAll('"', ""),
       "Exact bytes": createElement("a", { href: response.url, download: "" }, "Download"),
+      "History": createHistoryLink("Versions", target.path, false),
     }),
     createSection("Content", createPreview(content)),
   ];
@@ -318,6 +322,8 @@ const views = new Map([
   ["session", { render: renderSession, section: "sessions" }],
   ["files", { render: renderFiles, section: "files" }],
   ["file", { render: renderFile, section: "files" }],
+  ["versions", { render: renderVersions, section: "files" }],
+  ["difference", { render: renderDifference, section: "files" }],
   ["top", { render: renderTraffic, section: "top" }],
   ["file-search", { render: renderFileSearch, section: "files" }],
 ]);
