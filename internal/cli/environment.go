@@ -24,6 +24,7 @@ var (
 		"rm":             {"lock", "sequencer", "request-id", "if-revision"},
 		"txn":            {"lock", "sequencer", "request-id"},
 		"import":         {"lock", "sequencer", "atomic"},
+		"revert":         {"lock", "sequencer", "atomic"},
 		"export":         {"from-backup"},
 		"ls":             {"long", "recursive"},
 		"watch":          {"after-revision", "count", "locks"},

@@ -27,7 +27,7 @@ var failureKinds = map[wire.Code]struct {
 	wire.Code_REVISION_MISMATCH: {exitConditionFailed, "Read the file and its modify revision again with 'lockcell get --json'."},
 	wire.Code_STALE_SEQUENCER:   {exitConditionFailed, "That grant has ended; 'lockcell locks history' shows when and why."},
 	wire.Code_LOCK_HELD:         {exitLockHeld, "'lockcell locks show' names the holder and the waiters."},
-	wire.Code_HISTORY_COMPACTED: {exitFailure, "Read the current state with 'lockcell ls --json' and watch from its revision."},
+	wire.Code_HISTORY_COMPACTED: {exitFailure, "Choose a later point. 'lockcell history retain' keeps more history."},
 	wire.Code_UNAUTHENTICATED:   {exitAccessDenied, "Check --tls-ca, --tls-cert and --tls-key; 'lockcell cert' issues certificates."},
 	wire.Code_PERMISSION_DENIED: {exitAccessDenied, "An operator can grant access with 'lockcell acl set'."},
 	wire.Code_QUOTA_EXCEEDED:    {exitFailure, "'lockcell quota show' reports the usage, and 'lockcell quota set' raises a limit. 'lockcell status' names full disks."},
@@ -118,6 +118,11 @@ func describeError(command *cobra.Command, err error) errorReport {
 		report.exitCode, report.Hint = cmp.Or(kind.exitCode, exitFailure), kind.hint
 		if remote, ok := errors.AsType[*client.Error](err); ok {
 			report.OldestRevision = apijson.Uint64(remote.OldestRevision)
+		} else if local, ok := errors.AsType[*localError](err); ok {
+			report.OldestRevision = apijson.Uint64(local.failure.GetOldestRevision())
+		}
+		if code == wire.Code_HISTORY_COMPACTED && command.Name() == "watch" {
+			report.Hint = "Read the current state with 'lockcell ls --json' and watch from its revision."
 		}
 		if flag := command.Flag("tls-cert"); code == wire.Code_PERMISSION_DENIED && flag != nil && !flag.Changed {
 			report.Hint = "Run the command as the cell's user, give the cell TLS with 'lockcell cert', or pass --insecure to both."

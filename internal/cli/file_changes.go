@@ -128,7 +128,7 @@ func (f *changeFlags) putEmptyInput(i *invocation, operation *wire.FileOperation
 	if err != nil {
 		return err
 	}
-	response, err := i.execute(newStatRequest(path))
+	response, err := i.execute(newStatRequest(path, nil))
 	switch {
 	case getErrorCode(err) == wire.Code_PERMISSION_DENIED:
 		return fmt.Errorf("the input is empty, so put without --allow-empty reads the size of the file first: %w", err)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rookline/lockcell/internal/cli/filetree"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/historyclient"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -20,10 +22,16 @@ type fileWithContent struct {
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get PATH", Short: "Write the exact bytes of a file to standard output", Args: cobra.ExactArgs(1)}
+	atFlag := registerAtFlag(command)
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: arguments[0]}}})
+		at, err := atFlag.parsePoint(i, historyclient.Selection{Path: arguments[0]})
 		if err != nil {
-			return addDirectoryHint(i, arguments[0], err)
+			return err
+		}
+		read := &wire.GetFile{Path: arguments[0], At: at}
+		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: read}})
+		if err != nil {
+			return addDirectoryHint(i, arguments[0], at, err)
 		}
 		content := append([]byte{}, response.GetFile().GetContent()...)
 		if !i.isJSON {
@@ -40,30 +48,37 @@ func newGetCommand() *cobra.Command {
 
 func newStatCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stat PATH", Short: "Show the size, checksum and revisions of a file", Args: cobra.ExactArgs(1)}
+	atFlag := registerAtFlag(command)
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		err := printResponse(i, newStatRequest(arguments[0]), func(response *wire.Response) apijson.File {
+		at, err := atFlag.parsePoint(i, historyclient.Selection{Path: arguments[0]})
+		if err != nil {
+			return err
+		}
+		err = printResponse(i, newStatRequest(arguments[0], at), func(response *wire.Response) apijson.File {
 			return apijson.NewFile(arguments[0], response.GetFile().GetInfo())
 		}, printFileInfo)
-		return addDirectoryHint(i, arguments[0], err)
+		return addDirectoryHint(i, arguments[0], at, err)
 	})
 }
 
-func newStatRequest(path string) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path, MetadataOnly: true}}}
+// newStatRequest reads the current file if at is nil.
+func newStatRequest(path string, at *wire.Point) *wire.Request {
+	read := &wire.GetFile{Path: path, MetadataOnly: true, At: at}
+	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: read}}
 }
 
 // addDirectoryHint explains a NOT_FOUND error for a path that has files below it. It returns any other err unchanged.
-func addDirectoryHint(i *invocation, path string, err error) error {
-	if getErrorCode(err) != wire.Code_NOT_FOUND || !hasFilesBelow(i, path) {
+func addDirectoryHint(i *invocation, path string, at *wire.Point, err error) error {
+	if getErrorCode(err) != wire.Code_NOT_FOUND || !hasFilesBelow(i, path, at) {
 		return err
 	}
 	return addHint(err, "The path is a directory: 'lockcell ls' lists it, and 'lockcell rm -r' deletes the files below it.")
 }
 
 // hasFilesBelow returns false after an error.
-func hasFilesBelow(i *invocation, path string) bool {
-	response, err := i.execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: path, PageSize: 1}}})
-	return err == nil && len(response.GetDirectory().GetEntries()) > 0
+func hasFilesBelow(i *invocation, path string, at *wire.Point) bool {
+	hasFiles, _ := (&filetree.Tree{Path: path, At: at, Execute: i.execute}).HasFiles()
+	return hasFiles
 }
 
 func printFileInfo(p *printer, file apijson.File) {
@@ -89,15 +104,23 @@ func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "ls [PATH]", Short: "List a directory", Args: cobra.MaximumNArgs(1)}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list every file below PATH, by relative path")
 	isLong := command.Flags().BoolP("long", "l", false, "also show sizes and modify revisions")
+	atFlag := registerAtFlag(command)
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		path, entryCount := getDirectoryArgument(arguments), 0
+		at, err := atFlag.parsePoint(i, historyclient.Selection{Path: path, IsRecursive: true})
+		if err != nil {
+			return err
+		}
 		entries := listing[apijson.DirectoryEntry]{
 			field: "entries",
 			buildRequest: func(pageToken string) *wire.Request {
-				list := &wire.ListDirectory{Path: path, PageToken: pageToken, Recursive: *isRecursive}
+				list := &wire.ListDirectory{Path: path, PageToken: pageToken, Recursive: *isRecursive, At: at}
 				return &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}}
 			},
 			convertPage: func(response *wire.Response) ([]apijson.DirectoryEntry, string) {
+				if at != nil {
+					at = wire.NewRevisionPoint(response.GetRevision())
+				}
 				entryCount += len(response.GetDirectory().GetEntries())
 				return apijson.NewDirectory(response).Entries, response.GetDirectory().GetNextPageToken()
 			},
@@ -109,7 +132,7 @@ func newListCommand() *cobra.Command {
 		if err := entries.printAll(i); err != nil || entryCount > 0 || i.isJSON {
 			return err
 		}
-		if _, err := i.execute(newStatRequest(path)); err == nil {
+		if _, err := i.execute(newStatRequest(path, at)); err == nil {
 			i.printNote("%q is a file, not a directory; 'lockcell stat' describes it", path)
 		}
 		return nil

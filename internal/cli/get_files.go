@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/historyclient"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -15,8 +16,14 @@ func newGetFilesCommand() *cobra.Command {
 			"If one is absent, write nothing. With --json, print each file separately, and an absent one with only its path.",
 		Args: cobra.MinimumNArgs(1),
 	}
+	atFlag := registerAtFlag(command)
 	return newClientCommand(command, func(i *invocation, paths []string) error {
-		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFiles{GetFiles: &wire.GetFiles{Paths: paths}}})
+		at, err := atFlag.parsePoint(i, historyclient.Selection{Path: paths[0]})
+		if err != nil {
+			return err
+		}
+		read := &wire.GetFiles{Paths: paths, At: at}
+		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFiles{GetFiles: read}})
 		if err != nil {
 			return err
 		}
@@ -26,7 +33,7 @@ func newGetFilesCommand() *cobra.Command {
 		var contents []byte
 		for _, file := range response.GetFiles().GetFiles() {
 			if file.GetInfo() == nil {
-				return addDirectoryHint(i, file.GetPath(), convertFailure(wire.NewError(wire.Code_NOT_FOUND, "file %q does not exist", file.GetPath())))
+				return addDirectoryHint(i, file.GetPath(), at, convertFailure(wire.NewError(wire.Code_NOT_FOUND, "file %q does not exist", file.GetPath())))
 			}
 			contents = append(contents, file.GetContent()...)
 		}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -13,6 +15,8 @@ type listing[Item any] struct {
 	field        string
 	buildRequest func(pageToken string) *wire.Request
 	convertPage  func(*wire.Response) (items []Item, nextPageToken string)
+	// limit is the number of items after which the listing ends, or 0.
+	limit uint64
 	// header may be nil.
 	header    []any
 	printItem func(*printer, Item)
@@ -20,7 +24,7 @@ type listing[Item any] struct {
 
 // printAll prints every page. The JSON output is one object, with the revision of the first page.
 func (l listing[Item]) printAll(i *invocation) error {
-	separator := ""
+	separator, remainingCount := "", cmp.Or(l.limit, math.MaxUint64)
 	for pageToken, isFirstPage := "", true; isFirstPage || pageToken != ""; isFirstPage = false {
 		response, err := i.execute(l.buildRequest(pageToken))
 		if err != nil {
@@ -31,6 +35,10 @@ func (l listing[Item]) printAll(i *invocation) error {
 		}
 		var items []Item
 		items, pageToken = l.convertPage(response)
+		if uint64(len(items)) >= remainingCount {
+			items, pageToken = items[:remainingCount], ""
+		}
+		remainingCount -= uint64(len(items))
 		for _, item := range items {
 			if i.isJSON {
 				fmt.Fprintf(i.stdout, "%s%s", separator, formatJSON(item))

@@ -33,10 +33,10 @@ func newRemoveCommand() *cobra.Command {
 		case f.isRecursive || f.isBelowOnly:
 			return f.removeTree(i, path)
 		case f.isDryRun:
-			return addDirectoryHint(i, path, f.previewFileRemoval(i, path))
+			return addDirectoryHint(i, path, nil, f.previewFileRemoval(i, path))
 		default:
 			err := f.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: path})
-			return addDirectoryHint(i, path, err)
+			return addDirectoryHint(i, path, nil, err)
 		}
 	})
 }
@@ -70,7 +70,7 @@ func (f *removeFlags) previewFileRemoval(i *invocation, path string) error {
 	if err != nil {
 		return err
 	}
-	response, err := i.execute(newStatRequest(path))
+	response, err := i.execute(newStatRequest(path, nil))
 	info, expectedRevision := response.GetFile().GetInfo(), uint64(f.ifRevision)
 	switch {
 	case expectedRevision != 0 && getErrorCode(err) == wire.Code_NOT_FOUND:

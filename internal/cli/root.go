@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Files:",
 		newPutCommand(), newGetCommand(), newGetFilesCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newTransactionCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newMirrorCommand())
+	addCommandGroup(root, "File history:", newHistoryCommand(), newDiffCommand(), newRevertCommand())
 	addCommandGroup(root, "Locks, sessions and shards:", newLockCommand(), newLocksCommand(), newSessionCommand(), newShardsCommand())
 	addCommandGroup(root, "Running a cell:", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newTopCommand(), newConfirmDisksCommand(),
 		newPromoteCommand())

@@ -14,7 +14,7 @@ import (
 var (
 	// readOnlyCommandNames change neither a cell nor a local file, and run no command of the user.
 	readOnlyCommandNames = []string{
-		"get", "get-files", "stat", "ls", "watch", "status", "top",
+		"get", "get-files", "stat", "ls", "watch", "status", "top", "diff", "history retentions", "history admin",
 		"locks ls", "locks show", "locks history", "locks check", "session ls", "session show",
 		"shards ls", "shards show", "shards owners", "member list", "member check-stop", "acl ls", "quota show",
 		"backup verify", "cert show", "drill ls", "drill show", "drill compare",

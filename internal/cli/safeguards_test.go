@@ -43,7 +43,7 @@ func TestEveryCommandHonorsOrRefusesADryRun(t *testing.T) {
 			require.ErrorContains(t, err, "LOCKCELL_DRY_RUN", name)
 		}
 	}
-	require.ElementsMatch(t, []string{"rm", "import", "drill run"}, dryRunNames)
+	require.ElementsMatch(t, []string{"rm", "import", "revert", "drill run"}, dryRunNames)
 	require.ElementsMatch(t, readOnlyCommandNames, otherNames)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/cli/filetree"
+	"github.com/rookline/lockcell/internal/protocol/historyclient"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -115,15 +116,19 @@ func newExportCommand() *cobra.Command {
 		Long: "Copy every file below PATH to the same relative path below the local DIRECTORY. If PATH is\n" +
 			"a file, copy it into DIRECTORY. Ephemeral files are skipped and counted.\n\n" +
 			"Local files with the same content are skipped, so an interrupted export can be run again.\n" +
-			"Each file of a cell is read at its own revision; the files of a backup have one revision.",
+			"Each file of a cell is read at its own revision. With --at or --from-backup, all have one revision.",
 		Args: cobra.ExactArgs(2),
 	}
 	command.Flags().Var(&backupFile, "from-backup", "read this `file` of 'lockcell backup save' instead of a cell")
+	at := registerAtFlag(command)
 	return newClientCommand(command, func(i *invocation, arguments []string) (err error) {
 		path := getDirectoryArgument(arguments)
-		if backupFile == "" {
-			err = exportFromCell(i, path, arguments[1])
-		} else {
+		switch {
+		case backupFile == "":
+			err = exportFromCell(i, path, arguments[1], at)
+		case at.String() != "":
+			err = newUsageError("--at reads a cell, so it excludes --from-backup (LOCKCELL_FROM_BACKUP)")
+		default:
 			err = exportFromBackup(i, string(backupFile), path, arguments[1])
 		}
 		if errors.Is(err, filetree.ErrNoFiles) {
@@ -133,10 +138,22 @@ func newExportCommand() *cobra.Command {
 	})
 }
 
-func exportFromCell(i *invocation, path, directory string) error {
+func exportFromCell(i *invocation, path, directory string, atFlag *pointFlag) error {
+	selection := historyclient.Selection{Path: path, IsRecursive: true}
+	at, err := atFlag.parsePoint(i, selection)
+	if err != nil {
+		return err
+	}
 	tree, err := connectTree(i, path, fenceFlags{})
 	if err != nil {
 		return err
+	}
+	if at != nil {
+		revision, err := i.newHistoryCell().ResolvePoint(at, selection)
+		if err != nil {
+			return err
+		}
+		tree.At = wire.NewRevisionPoint(revision)
 	}
 	return runTreeJob(i, "exported", tree, func() error { return tree.Export(i.ctx, directory) })
 }

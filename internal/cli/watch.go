@@ -38,7 +38,7 @@ func newWatchCommand() *cobra.Command {
 			return err
 		}
 		defer watcher.Close()
-		if !options.Recursive && !options.Locks && !i.isJSON && hasFilesBelow(i, path) {
+		if !options.Recursive && !options.Locks && !i.isJSON && hasFilesBelow(i, path, nil) {
 			i.printNote("%q is a directory; changes below it are printed only with --recursive", path)
 		}
 		return printEvents(i, watcher, uint64(eventLimit))

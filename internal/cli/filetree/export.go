@@ -26,11 +26,12 @@ func (t *Tree) Export(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	response, err := t.Execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: t.Path, PageSize: 1}}})
+	hasFiles, err := t.HasFiles()
 	if err != nil {
 		return err
 	}
-	isDirectory := t.Path == "/" || len(response.GetDirectory().GetEntries()) > 0
+	isDirectory := t.Path == "/" || hasFiles
+	t.addProgress(Progress{Revision: t.At.GetRevision()})
 	if !isDirectory && ownFile == nil {
 		return ErrNoFiles
 	}
@@ -97,7 +98,8 @@ func (t *Tree) exportFile(root *os.Root, parentPath string, entry *wire.Director
 	if t.maybeSkipFile(root, name, entry.GetInfo()) {
 		return nil
 	}
-	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path.Join(parentPath, name)}}})
+	read := &wire.GetFile{Path: path.Join(parentPath, name), At: t.At}
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: read}})
 	if errors.Is(err, client.ErrNotFound) {
 		t.addProgress(Progress{FoundFiles: -1}) // It was deleted after the listing.
 		return nil

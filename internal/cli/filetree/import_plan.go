@@ -37,10 +37,7 @@ type Change struct {
 }
 
 func (c Change) buildCondition() *wire.Condition {
-	if c.listedRevision == 0 {
-		return &wire.Condition{Kind: wire.Condition_ABSENT, Path: c.Path}
-	}
-	return &wire.Condition{Kind: wire.Condition_MODIFY_REVISION, Path: c.Path, Value: c.listedRevision}
+	return wire.NewUnchangedCondition(c.Path, c.listedRevision)
 }
 
 func sumSizes(changes []Change) (totalBytes uint64) {

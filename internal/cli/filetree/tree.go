@@ -30,6 +30,8 @@ type Tree struct {
 	Path string
 	// Conditions, which are of kind SEQUENCER, are added to every transaction.
 	Conditions []*wire.Condition
+	// At is the point that Export reads, or nil for the current files.
+	At *wire.Point
 	// Execute sends a request with retries. It must be safe for concurrent use.
 	Execute func(*wire.Request) (*wire.Response, error)
 
@@ -53,7 +55,7 @@ type Progress struct {
 	EphemeralFiles int `json:"ephemeral_files"`
 	// PrunedFiles counts the deletions of Import, which are not part of ChangedFiles.
 	PrunedFiles int `json:"pruned_files"`
-	// Revision is that of an atomic import that changed a file, or of an exported backup.
+	// Revision is that of an atomic import that changed a file, or of an exported backup or point.
 	Revision uint64 `json:"revision,string,omitempty"`
 }
 
@@ -95,7 +97,7 @@ func (t *Tree) getFailures() error {
 // listFiles passes each page of files below t.Path to visit. Their names are relative paths.
 func (t *Tree) listFiles(ctx context.Context, visit func([]*wire.DirectoryEntry)) error {
 	for pageToken := ""; ctx.Err() == nil; {
-		list := &wire.ListDirectory{Path: t.Path, PageToken: pageToken, Recursive: true}
+		list := &wire.ListDirectory{Path: t.Path, PageToken: pageToken, Recursive: true, At: t.At}
 		response, err := t.Execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}})
 		if err != nil {
 			return err
@@ -109,12 +111,25 @@ func (t *Tree) listFiles(ctx context.Context, visit func([]*wire.DirectoryEntry)
 	return context.Cause(ctx)
 }
 
+// HasFiles reports whether a file is below t.Path.
+func (t *Tree) HasFiles() (bool, error) {
+	for pageToken := ""; ; {
+		list := &wire.ListDirectory{Path: t.Path, PageToken: pageToken, PageSize: 1, At: t.At}
+		response, err := t.Execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}})
+		page := response.GetDirectory()
+		if pageToken = page.GetNextPageToken(); len(page.GetEntries()) > 0 || pageToken == "" {
+			return len(page.GetEntries()) > 0, err
+		}
+	}
+}
+
 // findOwnFile returns the file at t.Path as an entry of its parent directory, or nil if there is none.
 func (t *Tree) findOwnFile() (*wire.DirectoryEntry, error) {
 	if t.Path == "/" {
 		return nil, nil
 	}
-	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: t.Path, MetadataOnly: true}}})
+	read := &wire.GetFile{Path: t.Path, MetadataOnly: true, At: t.At}
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: read}})
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
