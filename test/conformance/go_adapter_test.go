@@ -68,7 +68,9 @@ func (a *goAdapter) execute(words []string) string {
 		name, value, _ := strings.Cut(word, "=")
 		c.options[name] = value
 	}
-	for _, run := range []func(string, command) ([]any, error){a.runFile, a.runLock, a.runWatch, a.runShard} {
+	for _, run := range []func(string, command) ([]any, error){
+		a.runFile, a.runHistory, a.runLock, a.runWatch, a.runShard,
+	} {
 		values, err := run(words[0], c)
 		var failure *client.Error
 		switch {
@@ -130,6 +132,14 @@ func describeSnapshot(snapshot *client.Snapshot) (values []any) {
 	return values
 }
 
+func (a *goAdapter) listDirectory(c command, at client.Point) (values []any, err error) {
+	page, err := a.cell.List(c.ctx, c.arguments[0], client.ListOptions{At: at})
+	for _, entry := range page.Entries {
+		values = append(values, entry.Name+map[bool]string{true: "/"}[entry.IsDirectory])
+	}
+	return values, err
+}
+
 func (a *goAdapter) runFile(name string, c command) (values []any, err error) {
 	switch name {
 	case "connect":
@@ -144,11 +154,7 @@ func (a *goAdapter) runFile(name string, c command) (values []any, err error) {
 		revision, err := a.cell.Delete(c.ctx, c.arguments[0], a.buildWriteOptions(c)...)
 		return []any{revision}, err
 	case "list": // PATH => NAME...
-		page, err := a.cell.List(c.ctx, c.arguments[0], client.ListOptions{})
-		for _, entry := range page.Entries {
-			values = append(values, entry.Name+map[bool]string{true: "/"}[entry.IsDirectory])
-		}
-		return values, err
+		return a.listDirectory(c, client.Point{})
 	case "get_files": // PATH... => PATH=CONTENT...
 		snapshot, err := a.cell.GetFiles(c.ctx, c.arguments...)
 		if err != nil {

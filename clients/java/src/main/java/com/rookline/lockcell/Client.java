@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -159,12 +160,12 @@ public final class Client implements AutoCloseable {
    * @throws NotFoundException if the file does not exist
    */
   public FileContent get(String path) throws InterruptedException {
-    return Futures.await(startGet(path));
+    return Futures.await(startGet(path, null));
   }
 
   /** Is like {@link #get}. */
   public CompletableFuture<FileContent> getAsync(String path) {
-    return transport.loop.expose(startGet(path));
+    return transport.loop.expose(startGet(path, null));
   }
 
   /** Reads up to 128 files at one revision. An absent file is no error. */
@@ -174,8 +175,14 @@ public final class Client implements AutoCloseable {
 
   /** Is like {@link #getFiles}. */
   public CompletableFuture<Snapshot> getFilesAsync(Collection<String> paths) {
+    return startGetFiles(paths, null);
+  }
+
+  /** {@code point} may be null, as in {@link #startList} and {@link #startGet}. */
+  CompletableFuture<Snapshot> startGetFiles(Collection<String> paths, Point point) {
     Instant startTime = Instant.now();
-    Request request = new Request("POST", "/v1/reads").setJson(Map.of("paths", List.copyOf(paths)));
+    Request request =
+        new Request("POST", "/v1/reads").addParameter("at", point).setJson(Map.of("paths", List.copyOf(paths)));
     return transport.loop.expose(transport.send(request).thenApplyAsync(response -> {
       FileUpdate update = response.parseJson(FileUpdate.class);
       Map<String, FileContent> files = new LinkedHashMap<>();
@@ -191,8 +198,14 @@ public final class Client implements AutoCloseable {
 
   /** Is like {@link #list}. */
   public CompletableFuture<Listing> listAsync(String path) {
+    return startList(path, null);
+  }
+
+  CompletableFuture<Listing> startList(String path, Point point) {
     List<DirectoryPage> pages = new ArrayList<>();
-    return transport.loop.expose(transport.readPages(() -> new Request("GET", "directories", path), response -> {
+    Supplier<Request> createRequest = () -> new Request("GET", "directories", path)
+        .addParameter("at", point == null || pages.isEmpty() ? point : pages.get(0).revision());
+    return transport.loop.expose(transport.readPages(createRequest, response -> {
       DirectoryPage page = response.parseJson(DirectoryPage.class);
       pages.add(page);
       return page.nextPageToken();
@@ -237,6 +250,11 @@ public final class Client implements AutoCloseable {
   /** Is like {@link #commit}. */
   public CompletableFuture<Long> commitAsync(Transaction transaction) {
     return transport.loop.expose(transaction.send(writer).thenApply(Response::parseRevision));
+  }
+
+  /** Returns the calls that read and restore earlier versions of files. */
+  public History getHistory() {
+    return new History(this);
   }
 
   /** Returns a watch that reports every change at {@code path} after this call. */
@@ -349,8 +367,8 @@ public final class Client implements AutoCloseable {
         .orTimeout(timeout, TimeUnit.NANOSECONDS).exceptionally(error -> null).join();
   }
 
-  private CompletableFuture<FileContent> startGet(String path) {
-    return transport.send(new Request("GET", "files", path)).thenApply(response ->
+  CompletableFuture<FileContent> startGet(String path, Point point) {
+    return transport.send(new Request("GET", "files", path).addParameter("at", point)).thenApply(response ->
         new FileContent(response.body(), Long.parseLong(response.headers().get("etag").toString().replace("\"", ""))));
   }
 

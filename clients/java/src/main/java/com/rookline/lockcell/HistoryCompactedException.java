@@ -2,7 +2,10 @@ package com.rookline.lockcell;
 
 import java.util.OptionalLong;
 
-/** The events after the revision of a watch are no longer retained. Read the state again, and watch from there. */
+/**
+ * The cell no longer has the versions at a {@link Point}, or the events after the revision of a watch. After a watch
+ * has failed, read the state again, and watch from there.
+ */
 public final class HistoryCompactedException extends RejectedException {
   private static final long serialVersionUID = 1;
 
@@ -13,7 +16,7 @@ public final class HistoryCompactedException extends RejectedException {
     this.oldestRevision = oldestRevision;
   }
 
-  /** Returns the lowest revision after which a watch can start, if the revision of this watch was too old. */
+  /** Returns the lowest revision that the call accepts, if its revision was too old. */
   public OptionalLong getOldestRevision() {
     return oldestRevision == 0 ? OptionalLong.empty() : OptionalLong.of(oldestRevision);
   }

@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -69,8 +70,7 @@ final class ConformanceAdapter {
       case "put" -> List.of(client.put(words[1], words[2], parseWriteOptions(words, 3)));
       case "get" -> describeFile(client.get(words[1]));
       case "delete" -> List.of(client.delete(words[1], parseWriteOptions(words, 2)));
-      case "list" -> client.list(words[1]).entries().stream()
-          .map(entry -> entry.name() + (entry.isDirectory() ? "/" : "")).toList();
+      case "list" -> describeListing(client.list(words[1]));
       case "get_files" -> describeSnapshot(client.getFiles(List.of(words).subList(1, words.length)));
       case "move" -> List.of(client.commit(
           new Transaction().requireExists(words[1]).requireAbsent(words[2]).delete(words[1]).put(words[2], words[3])));
@@ -87,8 +87,43 @@ final class ConformanceAdapter {
       case "list_running" -> List.copyOf(running.values());
       case "get_owner" -> get(words[1], ShardTable.class).getOwner(Integer.parseInt(words[2]))
           .<List<?>>map(owner -> List.of(owner.workerName(), owner.sequencer(), owner.sessionId())).orElse(List.of());
+      default -> executeOnHistory(client.getHistory(), words);
+    };
+  }
+
+  private static List<?> executeOnHistory(History history, String[] words) throws InterruptedException {
+    HistoryOption[] options = Stream.of(words).flatMap(word -> Stream.ofNullable(
+        Map.of("recursive", HistoryOption.recursive(), "dry_run", HistoryOption.dryRun()).get(word)))
+        .toArray(HistoryOption[]::new);
+    return switch (words[0]) {
+      case "get_at" -> describeFile(history.get(words[1], parsePoint(words[2])));
+      case "list_at" -> describeListing(history.list(words[1], parsePoint(words[2])));
+      case "get_files_at" ->
+          describeSnapshot(history.getFiles(List.of(words).subList(2, words.length), parsePoint(words[1])));
+      case "list_versions" -> history.listVersions(words[1], Integer.MAX_VALUE, options).stream()
+          .map(version -> version.path() + ":" + (version.isDeleted() ? "deleted" : version.size())).toList();
+      case "list_changes" -> describeChanges(history.listChanges(words[1], parsePoint(words[2]), options));
+      case "revert" -> describeChanges(history.revert(words[1], parsePoint(words[2]), options).changes());
       default -> throw new IllegalArgumentException("unknown command " + words[0]);
     };
+  }
+
+  private static Point parsePoint(String text) {
+    if (text.matches("\\d+")) {
+      return Point.ofRevision(Long.parseLong(text));
+    }
+    if (text.endsWith("Z")) {
+      return Point.ofTime(Instant.parse(text));
+    }
+    return text.endsWith("s") ? Point.ofAge(Duration.parse("PT" + text)) : Point.ofText(text);
+  }
+
+  private static List<?> describeChanges(List<History.Change> changes) {
+    return changes.stream().map(change -> change.action() + ":" + change.path()).toList();
+  }
+
+  private static List<?> describeListing(Listing listing) {
+    return listing.entries().stream().map(entry -> entry.name() + (entry.isDirectory() ? "/" : "")).toList();
   }
 
   private void connect(Duration timeout) {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ final class TransportTest {
       Waiting.waitUntil(() -> cell.requests.size() >= Request.Lane.ORDINARY.maxStreamCount);
       Thread.sleep(2000);
       assertEquals(Request.Lane.ORDINARY.maxStreamCount, cell.requests.size());
+    }
+  }
+
+  @Test
+  void rejectedCopyOfARevertAfterAnUnknownOutcomeIsUnknown() throws Exception {
+    cell.addVoters(3);
+    AtomicInteger copyCount = new AtomicInteger();
+    cell.script = request -> {
+      if (!request.target().equals("/v1/reverts/a?to=5&if_unchanged_after=9")) {
+        return new ScriptedCell.Reply(200, "{\"from_revision\": \"5\", \"to_revision\": \"9\"}");
+      }
+      return copyCount.incrementAndGet() == 1 ? new ScriptedCell.Reply(503, "{\"code\": \"outcome_unknown\"}")
+          : new ScriptedCell.Reply(412, "{\"code\": \"revision_mismatch\"}");
+    };
+    try (Client client = cell.configureClient().build()) {
+      assertThrows(OutcomeUnknownException.class, () -> client.getHistory().revert("/a", Point.ofText("1h")));
+      assertEquals(2, copyCount.get());
     }
   }
 
