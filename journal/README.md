@@ -62,6 +62,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [file-store](file-store.md): A store of its own replaces Pebble for the state.
 - [state-packages](state-packages.md): Each table of the state machine has a package.
 - [one-log](one-log.md): One log is enough for 100,000 workers, and what made applying it cheaper.
+- [history-interfaces](history-interfaces.md): One revert serves all interfaces, and two fixed revisions make it repeatable.
 - [lock-history](lock-history.md): The lock history in hashed buckets, where an event costs no lookup.
 - [log-cost](log-cost.md): What every member pays to apply and flush the log, and what each change gained.
 

@@ -50,6 +50,12 @@ func TestReadmeTranscript(t *testing.T) {
 	doctest.RunTranscripts(t, repositoryRoot+"/README.md", celltest.Start(t, celltest.Options{}))
 }
 
+func TestHistoryTranscript(t *testing.T) {
+	celltest.FindProgram(t, "curl")
+	celltest.FindProgram(t, "jq")
+	doctest.RunTranscripts(t, repositoryRoot+"/docs/history.md", celltest.Start(t, celltest.Options{}))
+}
+
 func TestReadmeSampleOwnsShards(t *testing.T) {
 	doctest.RunGoSamples(t, repositoryRoot+"/README.md", fmt.Sprintf(programFormat, ""), t.TempDir(),
 		celltest.Start(t, celltest.Options{}))
