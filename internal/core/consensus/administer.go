@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -16,6 +17,8 @@ import (
 // Administration is an operator's request in progress on the primary.
 type Administration struct {
 	Request *wire.Administer
+	// Principal has sent Request.
+	Principal string
 	// sawMember distinguishes a finished removal from a misspelled name.
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
@@ -34,12 +37,32 @@ func (n *Node) Administer(operation *Administration) (done bool, failure *wire.E
 		return false, nil
 	}
 	previousIndex := l.proposedIndex
+	l.administration = operation
 	done, failure = n.continueOperation(operation)
+	l.administration = nil
 	if failure != nil && operation.hasStarted && !operation.Request.IsReadOnly() {
 		failure = wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the change has started and may still complete, but: %s", failure.Message)
 	}
 	operation.hasStarted = operation.hasStarted || l.proposedIndex != previousIndex || l.transferDeadline != 0
 	return done, failure
+}
+
+// ListMemberChanges returns the latest committed changes by operators, oldest first.
+func (n *Node) ListMemberChanges() []*logwire.MemberChange {
+	return n.configuration.Membership.GetRecentChanges()
+}
+
+// listRecentChanges returns Membership.RecentChanges for the membership with version.
+func (n *Node) listRecentChanges(version uint64) []*logwire.MemberChange {
+	const maxRecentChangeCount = 4
+	changes, operation := n.ListMemberChanges(), n.leadership.administration
+	if operation == nil || !n.permitsSubscribers {
+		return changes
+	}
+	added := &logwire.MemberChange{
+		MembershipVersion: version, Principal: operation.Principal, Request: operation.Request,
+	}
+	return append(slices.Clone(changes[max(len(changes)+1-maxRecentChangeCount, 0):]), added)
 }
 
 func (n *Node) continueOperation(operation *Administration) (done bool, failure *wire.Error) {

@@ -15,10 +15,12 @@ const maxReplicationDelay = 2 * time.Second
 
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
-	idleVoter string
-	lease     masterLease
-	followers map[uint64]*follower
-	rejoins   map[string]rejoinRequest
+	// administration is the operation whose step is being taken, or nil.
+	administration *Administration
+	idleVoter      string
+	lease          masterLease
+	followers      map[uint64]*follower
+	rejoins        map[string]rejoinRequest
 
 	subscribers subscribingMembers
 	// startSequence is this replica's status sequence at its election.

@@ -94,6 +94,7 @@ func (n *Node) proposeMember(member *peerwire.Member, changes ...*raftpb.ConfCha
 // and none leaves it.
 func (n *Node) proposeConfiguration(members []*peerwire.Member, changes ...*raftpb.ConfChangeSingle) {
 	membership := &peerwire.Membership{Version: n.configuration.Membership.Version + 1, Members: members}
+	membership.RecentChanges = n.listRecentChanges(membership.Version)
 	change := &raftpb.ConfChangeV2{Changes: changes}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()

@@ -43,6 +43,10 @@ func (c *Call) execute(read state.ReadFunc) {
 		c.isLarge = true
 		return
 	}
+	if get := request.GetGetFile(); get.GetAt() != nil && !c.isLarge && c.machine.HasLongFileHistory(get.Path) {
+		c.isLarge = true
+		return
+	}
 	response := read(request, c.routed.Caller)
 	if c.sizeBytes = response.SizeVT(); c.sizeBytes > SmallMessageBytes && !c.mayBeLarge {
 		c.isLarge = true

@@ -13,10 +13,10 @@ import (
 )
 
 // Administer drops request if the replica stops first. The originating router then resends it.
-func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {
+func (n routerEffects) Administer(request *wire.Administer, principal string, done func(*wire.Response)) {
 	n.internal = append(n.internal, CoreFunc{Run: func(core *replica.Core) {
 		if request.Action == wire.Administer_REMOVE_MEMBER && n.isStandbyName(request.Name) {
-			n.removeStandby(core, request.Name, done)
+			n.removeStandby(core, request.Name, principal, done)
 			return
 		}
 		if failure := n.checkSubscriberChange(request); failure != nil {
@@ -26,7 +26,7 @@ func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Resp
 		if request.Action == wire.Administer_CHECK_STOP && n.isSubscriberName(request.Name) {
 			request = &wire.Administer{Action: wire.Administer_LIST_MEMBERS} // No majority depends on it.
 		}
-		core.Administer(request, func(response *wire.Response) {
+		core.Administer(request, principal, func(response *wire.Response) {
 			if status := response.GetStatus(); status != nil {
 				n.effects.AddConditions(status, Func(func(*Node) { done(response) }))
 			} else {
@@ -42,15 +42,15 @@ func (n *Node) isStandbyName(name string) bool {
 
 // removeStandby answers with the members once the removal is applied. Otherwise the originating router times out, or
 // resends the request to the next primary.
-func (n *Node) removeStandby(core *replica.Core, name string, done func(*wire.Response)) {
-	removal := wire.AppendMessage(nil, &logwire.Registration{Name: name, IsRemoval: true})
+func (n *Node) removeStandby(core *replica.Core, name, principal string, done func(*wire.Response)) {
+	removal := wire.AppendMessage(nil, &logwire.Registration{Name: name, IsRemoval: true, RemovedBy: principal})
 	batch := wire.AppendMessage(nil, &logwire.CommandBatch{Registration: removal})
 	n.send(n.name, &peerwire.PeerMessage{CellId: n.cellID, CommandBatch: batch})
 	deadline := n.now + router.CallTimeout
 	n.Step(Wait(func(n *Node) bool {
 		isRemoved := n.Core() == core && !n.isStandbyName(name)
 		if isRemoved {
-			routerEffects{n}.Administer(&wire.Administer{Action: wire.Administer_LIST_MEMBERS}, done)
+			routerEffects{n}.Administer(&wire.Administer{Action: wire.Administer_LIST_MEMBERS}, principal, done)
 		}
 		return isRemoved || n.now > deadline
 	}))

@@ -61,7 +61,7 @@ func (p *Proposer) Propose(isWithheld bool) {
 	for {
 		selected := term.admission.selectBatches(p.now)
 		isDue := areBatchesDue && selected.sumBytes() > 0 ||
-			(p.isStampDue() || p.isUpgradeDue()) && p.node.CountUncommitted() == 0
+			(p.isStampDue() || p.isUpgradeDue() || p.isMemberChangeDue()) && p.node.CountUncommitted() == 0
 		if !isDue || !p.proposeEntry(selected) {
 			break
 		}
@@ -74,13 +74,13 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 	term := p.term
 	p.detectOutage()
 	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
-	upgradeFormat := p.getUpgradeFormat()
+	upgradeFormat, memberChanges := p.getUpgradeFormat(), p.ListUnrecordedMemberChanges()
 	term.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{
 		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
 		ExtendLeases: term.clock.extendLeases, OutageMs: uint32(term.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
-		MaxFileHistoryBytes: p.diskPressure.maxFileHistoryBytes,
-		DropsHistories:      p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
+		MaxFileHistoryBytes: p.diskPressure.maxFileHistoryBytes, MemberChanges: memberChanges,
+		DropsHistories: p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
 	})
 	for class, taken := range selected {
 		for _, batch := range term.admission.queues[class].batches[:taken.count] {
@@ -92,6 +92,9 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 		return false
 	}
 	term.upgrade.proposedFormat = max(term.upgrade.proposedFormat, upgradeFormat)
+	for _, change := range memberChanges {
+		term.proposedMembershipVersion = change.MembershipVersion
+	}
 	term.proposedAt = p.now
 	term.admission.recordProposal(p.now, p.node.GetProposedIndex(), selected)
 	if selected.sumBytes() > 0 && term.admission.sumQueuedBytes() == 0 {

@@ -54,7 +54,9 @@ type termState struct {
 	sizer   sliceSizer
 	credit  creditGranter
 	upgrade formatUpgrade
-	loads   loadTable
+	// proposedMembershipVersion is that of the last change of a member that an entry of this term has.
+	proposedMembershipVersion uint64
+	loads                     loadTable
 }
 
 func newTermState(number uint64, now time.Duration, estimate budget.Estimate) *termState {

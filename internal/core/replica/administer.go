@@ -19,7 +19,7 @@ type operation struct {
 }
 
 // Administer serves router.Effects.Administer.
-func (c *Core) Administer(request *wire.Administer, done func(*wire.Response)) {
+func (c *Core) Administer(request *wire.Administer, principal string, done func(*wire.Response)) {
 	c.updateRole()
 	if c.primary == nil || len(c.primary.operations) >= maxPendingOperations {
 		done(c.newUnavailableResponse())
@@ -28,7 +28,7 @@ func (c *Core) Administer(request *wire.Administer, done func(*wire.Response)) {
 	c.primary.operations = append(
 		c.primary.operations,
 		&operation{
-			consensus.Administration{Request: request},
+			consensus.Administration{Request: request, Principal: principal},
 			c.now + router.CallTimeout,
 			done,
 		},
@@ -40,7 +40,7 @@ func (c *Core) continueAdministration() {
 		switch done, failure := c.Node.Administer(&pending.Administration); {
 		case failure != nil:
 			pending.done(&wire.Response{Error: failure})
-		case done:
+		case done && (pending.Request.IsReadOnly() || len(c.Proposer().ListUnrecordedMemberChanges()) == 0):
 			pending.done(&wire.Response{Result: &wire.Response_Status{Status: c.Status()}})
 		case c.now >= pending.deadline:
 			pending.done(c.newUnavailableResponse())

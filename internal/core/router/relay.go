@@ -25,7 +25,7 @@ func (r *Router) receiveRelayRequest(peer string, message *peerwire.PeerMessage)
 			r.effects.Send(peer, &peerwire.PeerMessage{RelayReply: reply, IsForChild: message.IsForParent})
 		}
 		if request := command.Request.GetAdminister(); request != nil && r.target.Primary == r.name {
-			r.effects.Administer(request, done)
+			r.effects.Administer(request, command.Caller.GetPrincipal(), done)
 		} else if !r.pendingRelays[key] {
 			call := &Call{Request: command.Request, Caller: command.Caller, Done: done, relayingPeer: peer}
 			if !isRead(call) { // A read can time out without a response.

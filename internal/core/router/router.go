@@ -98,7 +98,7 @@ type Effects interface {
 	// FindChecksum returns the local state's checksum after one of its latest entries.
 	FindChecksum(index uint64) (checksum uint64, found bool)
 	// Administer executes request on the local replica. done gets UNAVAILABLE if that is not the primary.
-	Administer(request *wire.Administer, done func(*wire.Response))
+	Administer(request *wire.Administer, principal string, done func(*wire.Response))
 }
 
 // Router is not safe for concurrent use. The caller repeats: Advance, any number of inputs, Flush.

@@ -17,6 +17,9 @@ func (m *Machine) SetWallClock(getWallTime func() time.Time) { m.getWallTime.Sto
 // GetFileHistoryUsage describes the history of all files.
 func (m *Machine) GetFileHistoryUsage() filehistory.Usage { return m.fileHistory.GetUsage() }
 
+// HasLongFileHistory reports whether a past read of the file at path can take as long as a listing.
+func (m *Machine) HasLongFileHistory(path string) bool { return m.fileHistory.HasManySegments(path) }
+
 func (m *Machine) readFileHistory(r *wire.Request, caller *logwire.Caller) (response *wire.Response, err error) {
 	var nowUnixUs int64
 	if getWallTime := m.getWallTime.Load(); getWallTime != nil {
@@ -41,6 +44,34 @@ func isAdministrativeMutation(request *wire.Request) bool {
 }
 
 func (m *Machine) recordInitialization(entry *logwire.Initialize) {
+	m.tx.Header.FileHistory.RecordedMembershipVersion = 0 // A restored cell counts its memberships anew.
 	operation := &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: entry.Floor}}
 	m.fileHistory.RecordAdministration(&wire.Request{Operation: operation}, "")
+}
+
+// recordMemberChanges skips the changes that an earlier entry has had.
+func (m *Machine) recordMemberChanges(changes []*logwire.MemberChange) {
+	for _, change := range changes {
+		if h := &m.tx.Header.FileHistory; change.MembershipVersion > h.RecordedMembershipVersion && m.tx.HasFormat6() {
+			h.RecordedMembershipVersion = change.MembershipVersion
+			m.recordMemberChange(change.Request, change.Principal)
+		}
+	}
+}
+
+// applyRegistration records the removal of a standby member, which is not in the membership.
+func (m *Machine) applyRegistration(encoded []byte) {
+	previousCount := m.tx.Header.SubscriberCount
+	m.registry.Register(encoded)
+	if m.tx.Header.SubscriberCount < previousCount {
+		removal := new(logwire.Registration)
+		m.tx.Writes.RecordError(removal.UnmarshalVT(encoded))
+		request := &wire.Administer{Action: wire.Administer_REMOVE_MEMBER, Name: removal.Name}
+		m.recordMemberChange(request, removal.RemovedBy)
+	}
+}
+
+func (m *Machine) recordMemberChange(request *wire.Administer, principal string) {
+	operation := &wire.Request_Administer{Administer: request}
+	m.fileHistory.RecordAdministration(&wire.Request{Operation: operation}, principal)
 }

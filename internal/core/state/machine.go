@@ -208,6 +208,7 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	if isFirstEntry {
 		m.recordInitialization(body.Initialize)
 	}
+	m.recordMemberChanges(body.MemberChanges)
 	if body.DropsHistories && m.tx.HasFormat5() {
 		m.tx.DropWatchHistory()
 		m.history.DropAll()
@@ -227,7 +228,7 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
 		if batch.Registration != nil {
-			m.registry.Register(batch.Registration)
+			m.applyRegistration(batch.Registration)
 		}
 		if !m.isSealed() {
 			m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)

@@ -111,8 +111,10 @@ type Entry struct {
 	ExtraExpiryBudgets uint32 `protobuf:"varint,14,opt,name=extra_expiry_budgets,json=extraExpiryBudgets,proto3" json:"extra_expiry_budgets,omitempty"`
 	// From state format 6 on, the space that the primary's disk has for the file history. 0 sets no limit.
 	MaxFileHistoryBytes uint64 `protobuf:"varint,30,opt,name=max_file_history_bytes,json=maxFileHistoryBytes,proto3" json:"max_file_history_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From state format 6 on, the changes of members that the administrative history may lack, oldest first.
+	MemberChanges []*MemberChange `protobuf:"bytes,31,rep,name=member_changes,json=memberChanges,proto3" json:"member_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -236,6 +238,75 @@ func (x *Entry) GetMaxFileHistoryBytes() uint64 {
 	return 0
 }
 
+func (x *Entry) GetMemberChanges() []*MemberChange {
+	if x != nil {
+		return x.MemberChanges
+	}
+	return nil
+}
+
+// MemberChange is an operator's request that has changed the membership.
+type MemberChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Membership.version after the change.
+	MembershipVersion uint64           `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	Principal         string           `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Request           *wire.Administer `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MemberChange) Reset() {
+	*x = MemberChange{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberChange) ProtoMessage() {}
+
+func (x *MemberChange) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
+func (*MemberChange) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberChange) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *MemberChange) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *MemberChange) GetRequest() *wire.Administer {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
 // backup it also ends all sessions, drops the watch history and grants no lock for one lease.
 type Initialize struct {
@@ -255,7 +326,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +338,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +351,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Initialize) GetFloor() uint64 {
@@ -331,7 +402,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +414,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +427,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandBatch) GetGatewayNonce() uint64 {
@@ -404,14 +475,16 @@ type Registration struct {
 	// The standby member seals the cell, which then executes no request until this registration is removed.
 	SealsCell bool `protobuf:"varint,13,opt,name=seals_cell,json=sealsCell,proto3" json:"seals_cell,omitempty"`
 	// Removes the standby member called name.
-	IsRemoval     bool `protobuf:"varint,14,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IsRemoval bool `protobuf:"varint,14,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// The principal that has requested the removal.
+	RemovedBy     string `protobuf:"bytes,30,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +496,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +509,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Registration) GetName() string {
@@ -537,6 +610,13 @@ func (x *Registration) GetIsRemoval() bool {
 	return false
 }
 
+func (x *Registration) GetRemovedBy() string {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return ""
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches the result to the gateway's pending call.
@@ -549,7 +629,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +641,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +654,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetToken() uint64 {
@@ -610,7 +690,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +702,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +715,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Caller) GetPrincipal() string {
@@ -656,7 +736,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xc8\x04\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x8a\x05\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -674,7 +754,12 @@ const file_log_proto_rawDesc = "" +
 	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x12'\n" +
 	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\x120\n" +
 	"\x14extra_expiry_budgets\x18\x0e \x01(\rR\x12extraExpiryBudgets\x123\n" +
-	"\x16max_file_history_bytes\x18\x1e \x01(\x04R\x13maxFileHistoryBytes\"\xb2\x01\n" +
+	"\x16max_file_history_bytes\x18\x1e \x01(\x04R\x13maxFileHistoryBytes\x12@\n" +
+	"\x0emember_changes\x18\x1f \x03(\v2\x19.lockcell.v1.MemberChangeR\rmemberChanges\"\x8e\x01\n" +
+	"\fMemberChange\x12-\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x121\n" +
+	"\arequest\x18\x03 \x01(\v2\x17.lockcell.v1.AdministerR\arequest\"\xb2\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
@@ -688,7 +773,7 @@ const file_log_proto_rawDesc = "" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
-	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xc2\x03\n" +
+	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xe1\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -707,7 +792,9 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"seals_cell\x18\r \x01(\bR\tsealsCell\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x0e \x01(\bR\tisRemoval\"|\n" +
+	"is_removal\x18\x0e \x01(\bR\tisRemoval\x12\x1d\n" +
+	"\n" +
+	"removed_by\x18\x1e \x01(\tR\tremovedBy\"|\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12+\n" +
 	"\x06caller\x18\x02 \x01(\v2\x13.lockcell.v1.CallerR\x06caller\x12.\n" +
@@ -734,29 +821,33 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_log_proto_goTypes = []any{
-	(DiskPressure)(0),    // 0: lockcell.v1.DiskPressure
-	(*Entry)(nil),        // 1: lockcell.v1.Entry
-	(*Initialize)(nil),   // 2: lockcell.v1.Initialize
-	(*CommandBatch)(nil), // 3: lockcell.v1.CommandBatch
-	(*Registration)(nil), // 4: lockcell.v1.Registration
-	(*Command)(nil),      // 5: lockcell.v1.Command
-	(*Caller)(nil),       // 6: lockcell.v1.Caller
-	(*wire.Request)(nil), // 7: lockcell.v1.Request
+	(DiskPressure)(0),       // 0: lockcell.v1.DiskPressure
+	(*Entry)(nil),           // 1: lockcell.v1.Entry
+	(*MemberChange)(nil),    // 2: lockcell.v1.MemberChange
+	(*Initialize)(nil),      // 3: lockcell.v1.Initialize
+	(*CommandBatch)(nil),    // 4: lockcell.v1.CommandBatch
+	(*Registration)(nil),    // 5: lockcell.v1.Registration
+	(*Command)(nil),         // 6: lockcell.v1.Command
+	(*Caller)(nil),          // 7: lockcell.v1.Caller
+	(*wire.Administer)(nil), // 8: lockcell.v1.Administer
+	(*wire.Request)(nil),    // 9: lockcell.v1.Request
 }
 var file_log_proto_depIdxs = []int32{
-	3, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
-	2, // 1: lockcell.v1.Entry.initialize:type_name -> lockcell.v1.Initialize
+	4, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
+	3, // 1: lockcell.v1.Entry.initialize:type_name -> lockcell.v1.Initialize
 	0, // 2: lockcell.v1.Entry.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	5, // 3: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
-	6, // 4: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
-	7, // 5: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 3: lockcell.v1.Entry.member_changes:type_name -> lockcell.v1.MemberChange
+	8, // 4: lockcell.v1.MemberChange.request:type_name -> lockcell.v1.Administer
+	6, // 5: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
+	7, // 6: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
+	9, // 7: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -770,7 +861,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3439,8 +3439,10 @@ type Membership struct {
 	// The voters before the change, while the configuration is joint.
 	OutgoingVoterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
 	// The entry of the change; set when it has committed.
-	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	LogTerm       uint64 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	// The latest changes by operators, oldest first. Any primary can thus add them to the administrative history.
+	RecentChanges []*logwire.MemberChange `protobuf:"bytes,30,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3508,6 +3510,13 @@ func (x *Membership) GetLogTerm() uint64 {
 		return x.LogTerm
 	}
 	return 0
+}
+
+func (x *Membership) GetRecentChanges() []*logwire.MemberChange {
+	if x != nil {
+		return x.RecentChanges
+	}
+	return nil
 }
 
 // Configuration is stored with the state machine, at its applied index.
@@ -4250,14 +4259,15 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"learner_id\x18\x04 \x01(\x06R\tlearnerId\x12!\n" +
 	"\fgateway_only\x18\x05 \x01(\bR\vgatewayOnly\x12#\n" +
-	"\ris_subscriber\x18\x06 \x01(\bR\fisSubscriber\"\xbb\x01\n" +
+	"\ris_subscriber\x18\x06 \x01(\bR\fisSubscriber\"\xfd\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x85\x03\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12@\n" +
+	"\x0erecent_changes\x18\x1e \x03(\v2\x19.lockcell.v1.MemberChangeR\rrecentChanges\"\x85\x03\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
@@ -4380,7 +4390,8 @@ var file_peer_proto_goTypes = []any{
 	(*wire.Traffic)(nil),         // 44: lockcell.v1.Traffic
 	(*wire.MemberAddresses)(nil), // 45: lockcell.v1.MemberAddresses
 	(*wire.Response)(nil),        // 46: lockcell.v1.Response
-	(*wire.Promotion)(nil),       // 47: lockcell.v1.Promotion
+	(*logwire.MemberChange)(nil), // 47: lockcell.v1.MemberChange
+	(*wire.Promotion)(nil),       // 48: lockcell.v1.Promotion
 }
 var file_peer_proto_depIdxs = []int32{
 	16, // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
@@ -4437,22 +4448,23 @@ var file_peer_proto_depIdxs = []int32{
 	46, // 51: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
 	19, // 52: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
 	33, // 53: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	34, // 54: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	18, // 55: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
-	31, // 56: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	47, // 57: lockcell.v1.Configuration.promotion:type_name -> lockcell.v1.Promotion
-	34, // 58: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	47, // 59: lockcell.v1.Genesis.promotion:type_name -> lockcell.v1.Promotion
-	36, // 60: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	38, // 61: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	34, // 62: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
-	47, // 63: lockcell.v1.Identity.promotion:type_name -> lockcell.v1.Promotion
-	36, // 64: lockcell.v1.Identity.successor:type_name -> lockcell.v1.Genesis
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	47, // 54: lockcell.v1.Membership.recent_changes:type_name -> lockcell.v1.MemberChange
+	34, // 55: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	18, // 56: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	31, // 57: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	48, // 58: lockcell.v1.Configuration.promotion:type_name -> lockcell.v1.Promotion
+	34, // 59: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	48, // 60: lockcell.v1.Genesis.promotion:type_name -> lockcell.v1.Promotion
+	36, // 61: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	38, // 62: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	34, // 63: lockcell.v1.Identity.membership:type_name -> lockcell.v1.Membership
+	48, // 64: lockcell.v1.Identity.promotion:type_name -> lockcell.v1.Promotion
+	36, // 65: lockcell.v1.Identity.successor:type_name -> lockcell.v1.Genesis
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -96,7 +96,7 @@ func (r *Request) Describe() Operation {
 		return Operation{"assign_shards", ClassMutation, LaneReleases, CostPoint, PermissionAdmin, "/"}
 	case *Request_GetFile:
 		if o.GetFile.GetAt() != nil {
-			return Operation{"get_file", ClassRead, LaneGeneral, CostScan, PermissionReadHistory, o.GetFile.Path}
+			return Operation{"get_file", ClassRead, LaneGeneral, CostPoint, PermissionReadHistory, o.GetFile.Path}
 		}
 		return Operation{"get_file", ClassRead, LaneGeneral, CostPoint, PermissionRead, o.GetFile.GetPath()}
 	case *Request_GetFiles:

@@ -10,16 +10,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func newFullPipe(t *testing.T) (reader, writer *os.File) {
@@ -94,19 +93,28 @@ func TestReplicaServesWhileStandardErrorIsAFullOrClosedPipe(t *testing.T) {
 
 func TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash(t *testing.T) {
 	t.Parallel()
-	reader, writer := newFullPipe(t)
+	_, writer := newFullPipe(t)
 	command, addresses := newServeCommand(t, t.TempDir())
 	command.Stderr = writer
 	require.NoError(t, command.Start())
 	connection, ctx := localcell.NewConnection(addresses.ClientAddress, nil), celltest.NewContext(t)
 	defer connection.Close()
 	celltest.WaitUntil(t, func() error { return connection.InitializeCell(ctx) })
+	user := celltest.ConnectClient(t, addresses.ClientAddress)
+	require.NoError(t, user.SetACL(ctx, client.ACLRule{Path: "/", Principal: "*", Permissions: client.PermissionRead}))
 	require.NoError(t, command.Process.Kill())
 	require.EqualError(t, command.Wait(), "signal: killed")
-	require.NoError(t, writer.Close())
-	output, err := io.ReadAll(reader)
+
+	restarted := exec.CommandContext(ctx, command.Path, command.Args[1:]...)
+	require.NoError(t, restarted.Start())
+	page, err := user.ListAdministrativeChanges(ctx, client.PageOptions{})
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "known-21 (audit)", strings.Contains(string(output), "operation=initialize_cell"))
+	require.Len(t, page.Entries, 2)
+	require.Equal(t, "set_acl", page.Entries[0].Operation)
+	require.Equal(t, "initialize_cell", page.Entries[1].Operation)
+	require.NoError(t, user.Close(ctx))
+	require.NoError(t, restarted.Process.Kill())
+	require.EqualError(t, restarted.Wait(), "signal: killed")
 }
 
 func TestFatalErrorEndsTheReplicaWhetherOrNotStandardErrorIsRead(t *testing.T) {

@@ -89,3 +89,17 @@ func (t *Table) findCoverage(selections ...selection) (c coverage) {
 	c.gaps = t.gaps
 	return c
 }
+
+// HasManySegments reports whether a read of the file at path may search more segments than the default retention has.
+func (t *Table) HasManySegments(path string) bool {
+	const usualSegmentCount = 64
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	segmentCount := 0
+	for _, a := range t.appendCoveringAccounts(make([]*account, 0, 4), path) {
+		if a != nil { // The root is nil before state format 6.
+			segmentCount += len(a.segments)
+		}
+	}
+	return segmentCount > usualSegmentCount
+}

@@ -30,6 +30,8 @@ type Position struct {
 	HasDueWork bool
 	// SubscriberCount is the number of registrations.
 	SubscriberCount uint64
+	// RecordedMembershipVersion is that of the last change of a member in the administrative history.
+	RecordedMembershipVersion uint64
 	// TimeUnixUs is the primary's clock in the latest entry that had one, from state format 6 on.
 	TimeUnixUs int64
 	// ReadPosition does not set SubscriberSummary.
@@ -126,7 +128,8 @@ func (h *Header) GetPosition(metadata []byte) Position {
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
 		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(), TimeUnixUs: h.EntryTimeUnixUs,
 		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: h.NeedsClock(), SubscriberCount: h.SubscriberCount,
-		GrantDelay: max(h.GrantsResumeAt-h.LeaseClock, 0),
+		RecordedMembershipVersion: h.FileHistory.RecordedMembershipVersion,
+		GrantDelay:                max(h.GrantsResumeAt-h.LeaseClock, 0),
 	}
 }
 
@@ -221,6 +224,7 @@ type FileHistory struct {
 	Clock time.Duration
 	// The first two count all that have ever existed.
 	SegmentCount, AdministrationCount, ReadPeriodCount uint64
+	RecordedMembershipVersion                          uint64
 }
 
 // ResultQueue holds the stored elements with indexes in [Head, Tail).
