@@ -228,6 +228,21 @@ func TestDamagedHistoryIsReportedAndChangesNoChecksum(t *testing.T) {
 	}
 }
 
+func TestScrubFindsEachLostRecordOfADeletion(t *testing.T) {
+	h := newTimedHarness(t)
+	for range 2 {
+		h.requireSuccess(newPutRequest("/a/file", nil), newDeleteRequest("/a/file"))
+	}
+	require.NoError(t, codec.ScanPrefix(h.store, []byte{codec.KindFileChange}, func(key, _ []byte) error {
+		damaged := h.store.(*kv.MemoryStore).Clone()
+		batch := damaged.NewBatch()
+		batch.Delete(key)
+		require.NoError(t, batch.Commit(0))
+		require.ErrorIs(t, VerifyRecords(damaged, ignoreRecord), kv.ErrCorrupt, "%q", key)
+		return nil
+	}))
+}
+
 func TestAdministrativeHistoryKeepsTheNewestExecutedChanges(t *testing.T) {
 	h, operator := newTimedHarness(t), &logwire.Caller{Principal: "alice", Operator: true}
 	rule := newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "bob", Permissions: 3}})

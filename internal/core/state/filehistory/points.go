@@ -97,9 +97,8 @@ func (r *reader) resolveTime(timeUnixUs int64) (revision uint64, err error) {
 func (r *reader) findMarkAfter(segmentID uint64, timeUnixUs int64) (revision uint64, err error) {
 	revision = math.MaxUint64
 	err = kv.ScanRange(r.view, buildMarkKey(nil, segmentID, timeUnixUs+1), buildTaggedKey(nil, segmentID, markTag+1, 0),
-		func(key, value []byte) (bool, error) {
-			fields, _, err := decodeSealedFields(key, value)
-			revision = fields.ReadNumber()
+		func(key, value []byte) (_ bool, err error) {
+			revision, err = decodeSealedRevision(key, value)
 			return false, err
 		})
 	return revision, err

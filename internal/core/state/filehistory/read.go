@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
@@ -122,8 +124,9 @@ func (r *reader) readFile(path string, revision uint64, needsContent bool) (past
 	if err != nil || current.Exists() && current.ModifyRevision <= revision {
 		return pastFile{Version: current}, content, err
 	}
-	file, content, err := r.followVersions(path, current, revision, needsContent)
-	if err == nil && !file.Exists() {
+	contentRevision := revision * codec.EncodeBool(needsContent)
+	file, content, isFound, err := r.followChanges(path, current, revision, contentRevision)
+	if err == nil && !isFound {
 		file, err = r.findReplacedFile(path, revision, current)
 		if err == nil && needsContent && file.Exists() && file.endRevision != 0 {
 			_, content, err = r.lookUpChange(file.segmentID, path, file.endRevision, file.ModifyRevision)
@@ -139,31 +142,56 @@ func (r *reader) readFile(path string, revision uint64, needsContent bool) (past
 	return file, content, err
 }
 
-// followVersions looks up the changes that led to newer. The result is zero unless they reach revision.
-func (r *reader) followVersions(
-	path string, newer files.Version, revision uint64, needsContent bool,
-) (pastFile, []byte, error) {
-	contentRevision := uint64(0)
-	if needsContent {
-		contentRevision = revision
-	}
+// followChanges looks up the changes of path backward from current. It gives up unless a few lookups reach revision.
+func (r *reader) followChanges(
+	path string, current files.Version, revision, maxContentRevision uint64,
+) (file pastFile, content []byte, isFound bool, err error) {
+	file = pastFile{Version: current, endRevision: openRevision}
 	for range maxChainLength {
-		var file pastFile
-		for _, s := range r.coverage.segments {
-			if s.first.revision > newer.ModifyRevision || newer.ModifyRevision > s.last.revision || file.Exists() {
-				continue
-			}
-			c, content, err := r.lookUpChange(s.id, path, newer.ModifyRevision, contentRevision)
-			file = pastFile{c.previous, newer.ModifyRevision, s.id}
-			if err != nil || file.Exists() && file.ModifyRevision <= revision {
-				return file, content, err
+		changeRevision := file.ModifyRevision
+		if !file.Exists() {
+			changeRevision, err = r.findLastDeletion(path, revision, file.endRevision)
+			if err != nil || changeRevision <= revision || changeRevision >= file.endRevision {
+				return pastFile{}, nil, changeRevision <= revision, err
 			}
 		}
-		// The chain of a file that changes often would not reach revision.
-		if !file.Exists() || (file.ModifyRevision-revision)/maxChainLength/4 > file.endRevision-file.ModifyRevision {
+		// The changes of a file that changes often would not reach revision.
+		if (changeRevision-revision)/(4*maxChainLength) > file.endRevision-changeRevision {
 			break
 		}
-		newer = file.Version
+		file, content, err = r.findChange(path, changeRevision, maxContentRevision)
+		if err != nil || file.endRevision == 0 || file.Exists() && file.ModifyRevision <= revision {
+			return file, content, file.Exists(), err
+		}
+	}
+	return pastFile{}, nil, false, nil
+}
+
+// findLastDeletion returns the last deletion of path in the segments that overlap (afterRevision, beforeRevision).
+func (r *reader) findLastDeletion(path string, afterRevision, beforeRevision uint64) (last uint64, err error) {
+	visitValue := func(value []byte) error {
+		revision, err := decodeSealedRevision(r.key, value)
+		last = max(last, revision)
+		return err
+	}
+	for _, s := range slices.Backward(r.coverage.segments) {
+		if err == nil && s.last.revision > max(afterRevision, last) && s.first.revision < beforeRevision {
+			r.key = buildLastDeletionKey(r.key, s.id, path)
+			_, err = r.view.Get(r.key, visitValue)
+		}
+	}
+	return last, err
+}
+
+// findChange returns what the change of path at revision has replaced, or zero if no segment has that change.
+func (r *reader) findChange(path string, revision, maxContentRevision uint64) (pastFile, []byte, error) {
+	for _, s := range r.coverage.segments {
+		if s.first.revision <= revision && revision <= s.last.revision {
+			c, content, err := r.lookUpChange(s.id, path, revision, maxContentRevision)
+			if err != nil || c.at.revision != 0 {
+				return pastFile{c.previous, revision, s.id}, content, err
+			}
+		}
 	}
 	return pastFile{}, nil, nil
 }

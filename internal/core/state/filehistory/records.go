@@ -15,6 +15,7 @@ import (
 //
 //	markTag time               the first revision of the segment at that time
 //	administrationTag ^number  the revision, time, principal and request of an administrative change
+//	path 0 0                   the revision of the last deletion of path in the segment
 //	path 0 revision            the time, the principal, and the versions before and after a change
 //
 // A value has the length of its fields, the fields, and a checksum of them and the key. That of a change ends with the
@@ -49,6 +50,11 @@ func buildChangeKey(buffer []byte, segmentID uint64, path string, revision uint6
 	return binary.BigEndian.AppendUint64(append(buildPathPrefix(buffer, segmentID, path), 0), revision)
 }
 
+// buildLastDeletionKey lets a read find the changes of an absent file with a lookup, which costs far less than a seek.
+func buildLastDeletionKey(buffer []byte, segmentID uint64, path string) []byte {
+	return buildChangeKey(buffer, segmentID, path, 0)
+}
+
 // parseChangeKey returns a part of key, or nil if key is too short.
 func parseChangeKey(key []byte) (path []byte, revision uint64) {
 	pathEnd := len(key) - numberBytes - 1
@@ -70,6 +76,15 @@ func decodeSealedFields(key, value []byte) (fields codec.Decoder, rest []byte, e
 		return fields, nil, newCorruptionError(key, "fails its checksum")
 	}
 	return codec.NewDecoder(encoded), record.GetRest(), nil
+}
+
+func appendSealedRevision(buffer, key []byte, revision uint64) []byte {
+	return appendSealedFields(buffer, key, codec.AppendNumbers(make([]byte, 0, binary.MaxVarintLen64), revision))
+}
+
+func decodeSealedRevision(key, value []byte) (uint64, error) {
+	fields, _, err := decodeSealedFields(key, value)
+	return fields.ReadNumber(), err
 }
 
 // newCorruptionError omits the path, which the recipient may not be permitted to see.

@@ -166,8 +166,13 @@ func (t *Table) RecordChange(change *files.Change) {
 
 	if needsMark {
 		t.key = buildMarkKey(t.key, s.id, now.timeUnixUs)
-		t.value = appendSealedFields(t.value[:0], t.key, codec.AppendNumbers(nil, now.revision))
+		t.value = appendSealedRevision(t.value[:0], t.key, now.revision)
 		t.writeRecord(s, len(t.value))
+	}
+	if !change.Next.Exists() { // The record may replace another, so hashSum omits it.
+		t.key = buildLastDeletionKey(t.key, s.id, change.Path)
+		t.value = appendSealedRevision(t.value[:0], t.key, now.revision)
+		t.tx.Writes.SetWithoutDigest(t.key, t.value, len(t.value))
 	}
 	t.key = buildChangeKey(t.key, s.id, change.Path, now.revision)
 	t.value = appendChangeFields(t.value[:0], t.key, change, now)

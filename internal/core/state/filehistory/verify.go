@@ -1,6 +1,7 @@
 package filehistory
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
@@ -11,20 +12,48 @@ import (
 type Verifier struct {
 	// sumBySegmentID holds the segments whose index records have not been added yet.
 	sumBySegmentID map[uint64]codec.RecordHash
+	// lastDeletionKey, unless it is empty, is that of a later record.
+	lastDeletionKey []byte
 }
 
-// AddChangeRecord takes a record of KindFileChange.
+// AddChangeRecord takes the records of KindFileChange, in order.
 func (v *Verifier) AddChangeRecord(key, value []byte) error {
 	_, content, err := decodeSealedFields(key, value)
-	if err == nil && len(content) > 0 {
-		c, _, _ := decodeChange(key, value)
-		err = c.verifyContent(key, content)
+	if err != nil {
+		return err
+	}
+	path, revision := parseChangeKey(key)
+	hasPath := bytes.HasPrefix(path, []byte(rootPath))
+	if hasPath && revision == 0 {
+		err := v.checkNoDeletionIsExpected()
+		revision, _ = decodeSealedRevision(key, value)
+		v.lastDeletionKey = buildChangeKey(v.lastDeletionKey, codec.ParseKeyNumber(key, 0), string(path), revision)
+		return err
 	}
 	if v.sumBySegmentID == nil {
 		v.sumBySegmentID = map[uint64]codec.RecordHash{}
 	}
 	v.sumBySegmentID[codec.ParseKeyNumber(key, 0)] += codec.HashRecord(key, value[:len(value)-len(content)])
-	return err
+	if !hasPath {
+		return nil
+	}
+	c, _, _ := decodeChange(key, value)
+	if !c.next.Exists() {
+		if !bytes.HasPrefix(v.lastDeletionKey, key[:len(key)-numberBytes]) {
+			return newCorruptionError(key, "is a deletion after the last one")
+		}
+		if bytes.Equal(key, v.lastDeletionKey) {
+			v.lastDeletionKey = v.lastDeletionKey[:0]
+		}
+	}
+	return c.verifyContent(key, content)
+}
+
+func (v *Verifier) checkNoDeletionIsExpected() error {
+	if len(v.lastDeletionKey) > 0 {
+		return newCorruptionError(v.lastDeletionKey, "is absent")
+	}
+	return nil
 }
 
 // TrimContent returns a record of KindFileChange without its replaced content.
@@ -56,5 +85,5 @@ func (v *Verifier) Finish() error {
 		return fmt.Errorf("%w: %d segments of the file history have no index record", kv.ErrInconsistent,
 			len(v.sumBySegmentID))
 	}
-	return nil
+	return v.checkNoDeletionIsExpected()
 }

@@ -56,7 +56,7 @@ func (r *reader) findNewestChanges(selected selection, start changeLocation, max
 	segments := slices.Clone(r.coverage.segments)
 	slices.SortFunc(segments, func(a, b segmentRange) int { return cmp.Compare(b.last.revision, a.last.revision) })
 	var newest []changeLocation
-	var minRevision uint64
+	minRevision := uint64(1) // The key of a last deletion has revision 0.
 	keepNewest := func() {
 		slices.SortFunc(newest, compareNewestFirst)
 		if len(newest) >= maxCount {
