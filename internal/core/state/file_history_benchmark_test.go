@@ -58,7 +58,7 @@ func BenchmarkPastRead(b *testing.B) {
 			for b.Loop() {
 				r.requireSuccess(put(fmt.Sprint("/data/other/", rand.IntN(fileCount))))
 				path := fmt.Sprintf("/data/%s/%06d", test.directory, rand.IntN(test.fileCount))
-				request := &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path, At: test.at}}}
+				request := newRequest(&wire.GetFile{Path: path, At: test.at})
 				start := time.Now()
 				response := r.Read(request, nil)
 				readSeconds += time.Since(start).Seconds()
