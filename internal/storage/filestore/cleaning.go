@@ -26,6 +26,8 @@ const (
 	splitFillRatio = 2
 	// A rewrite includes neighbors while the result stays below this size.
 	joinFillRatio = 0.5
+	// Two neighbors below this size together are joined even without garbage.
+	tinyFillRatio = 0.125
 	// Each flush may rewrite this many times its own size, so that cleaning keeps up and never comes in a burst.
 	rewrittenBytesPerFlushedByte = 4
 	// A file that has outgrown maxFileBytes is rewritten before the next flush, because offsets have 32 bits.
@@ -196,16 +198,25 @@ func (e *edit) selectPartitionToClean(maxGarbageBytes int64) (selected *partitio
 	total := measureUsage(e.partitions)
 	maxGarbageBytes = min(maxGarbageBytes, max(total.liveBytes/liveBytesPerGarbageByte, minPartitionBytes))
 	largestShare := -1.0
-	for _, p := range e.partitions {
+	for index, p := range e.partitions {
 		garbageBytes := p.getGarbageBytes()
 		isCheap := garbageBytes > max(cheapGarbageRatio*p.LiveBytes, minGarbageBytes)
-		isDue := isCheap || garbageBytes > 0 && total.garbageBytes > maxGarbageBytes || e.getFillRatio(p) >= splitFillRatio
+		isDue := isCheap || garbageBytes > 0 && total.garbageBytes > maxGarbageBytes ||
+			e.getFillRatio(p) >= splitFillRatio || e.hasTinyNeighbor(index)
 		share := float64(garbageBytes) / float64(p.Length)
 		if isDue && !p.file.isUncleanable && share > largestShare && e.hasSpaceToRewrite(p.LiveBytes) {
 			selected, largestShare = p, share
 		}
 	}
 	return selected
+}
+
+// hasTinyNeighbor reports whether the partition at index and the next are tiny, and a rewrite would join them. Range
+// deletions leave such partitions, which have no garbage that would get them cleaned.
+func (e *edit) hasTinyNeighbor(index int) bool {
+	p := e.partitions[index]
+	return index+1 < len(e.partitions) && e.getFillRatio(p)+e.getFillRatio(e.partitions[index+1]) < tinyFillRatio &&
+		slices.Contains(e.addSmallNeighbors(p), e.partitions[index+1])
 }
 
 // addSmallNeighbors returns p and the adjacent partitions that should be joined with it, in key order.
