@@ -112,7 +112,7 @@ func (e *engine) manageSpace(limits consensus.TruncationLimits) error {
 func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
 	space := e.directory.MeasureSpace()
 	retention := replica.Retention{
-		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().Usage().StoredBytes, MaxBytes: space.MaxLogBytes(),
+		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().EstimateSizeBytes(), MaxBytes: space.MaxLogBytes(),
 	}
 	if err := replica.TruncateLog(e.directory, limits, retention); err != nil || !space.IsLow() {
 		return err
@@ -161,7 +161,7 @@ func (s *server) addDiskCondition(status *wire.ReplicaStatus) {
 	var space datadir.Space
 	var stateBytes uint64
 	if current := s.engine.Load(); current != nil {
-		space, stateBytes = *current.space.latest.Load(), s.machine.Load().Usage().StoredBytes
+		space, stateBytes = *current.space.latest.Load(), s.machine.Load().EstimateSizeBytes()
 	} else {
 		space = datadir.MeasureFileSystem(s.config.DataDirectory, s.config.Storage)
 	}

@@ -27,8 +27,9 @@ type diskPressure struct {
 	highest logwire.DiskPressure
 	// hasOversizedHistories applies to the next entry that this replica proposes.
 	hasOversizedHistories bool
-	// maxFileHistoryBytes is logwire.Entry.MaxFileHistoryBytes.
-	maxFileHistoryBytes uint64
+	// These are the space for the file history on this replica, and by Raft ID on the others. 0 means unknown.
+	ownHistoryBytes      uint64
+	reportedHistoryBytes map[uint64]uint64
 }
 
 type diskReport struct {
@@ -41,7 +42,7 @@ func (p *Proposer) SetDiskPressure(pressure logwire.DiskPressure) { p.diskPressu
 
 // SetMaxFileHistoryBytes reports the space that this replica's disk has for the file history. sizeBytes is at least 1.
 func (p *Proposer) SetMaxFileHistoryBytes(sizeBytes uint64) {
-	p.diskPressure.maxFileHistoryBytes = sizeBytes
+	p.diskPressure.ownHistoryBytes = sizeBytes
 }
 
 // ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is
@@ -55,7 +56,7 @@ func (p *Proposer) takeHistoryDrop() bool {
 }
 
 func (d *diskPressure) startTerm(now time.Duration) {
-	d.hasOversizedHistories = false
+	d.hasOversizedHistories, d.reportedHistoryBytes = false, map[uint64]uint64{}
 	d.reports, d.electedAt, d.highest = map[uint64]diskReport{}, now, d.inherited
 }
 
@@ -101,6 +102,20 @@ func (d *diskPressure) computeForMajority(
 	})
 	// Silence alone refuses nothing.
 	return min(maxDiskPressure-logwire.DiskPressure(margin), highestAnswering)
+}
+
+// computeMaxHistoryBytes returns logwire.Entry.MaxFileHistoryBytes. An eviction is final, so neither a minority nor
+// silence causes one.
+func (d *diskPressure) computeMaxHistoryBytes(
+	getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64,
+) uint64 {
+	// Subtracting 1 makes an unknown space the largest.
+	return 1 + getMajorityValue(func(raftID uint64, isSelf bool) uint64 {
+		if isSelf {
+			return d.ownHistoryBytes - 1
+		}
+		return d.reportedHistoryBytes[raftID] - 1
+	})
 }
 
 // AddDiskCondition adds a condition to status while the cell refuses requests for lack of space.

@@ -79,8 +79,9 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
 		ExtendLeases: term.clock.extendLeases, OutageMs: uint32(term.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
-		MaxFileHistoryBytes: p.diskPressure.maxFileHistoryBytes, MemberChanges: memberChanges,
-		DropsHistories: p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
+		MaxFileHistoryBytes: p.diskPressure.computeMaxHistoryBytes(p.node.GetMajorityValue),
+		MemberChanges:       memberChanges,
+		DropsHistories:      p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
 	})
 	for class, taken := range selected {
 		for _, batch := range term.admission.queues[class].batches[:taken.count] {

@@ -118,6 +118,7 @@ func (p *Proposer) RecordHeartbeat(heartbeat *peerwire.Heartbeat) {
 // RecordHeartbeatReply takes a reply that the primary has accepted from the member called name.
 func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerwire.HeartbeatReply) {
 	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
+	p.diskPressure.reportedHistoryBytes[raftID] = reply.MaxFileHistoryBytes
 	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
 	p.recordLoad(raftID, memberLoad{connectionCount: reply.ConnectionCount, gateways: logstream.Load{
@@ -139,6 +140,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(p.GetLeaseClock()), p.position.Format
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
+		reply.MaxFileHistoryBytes = p.diskPressure.ownHistoryBytes
 		reply.SupportedStateFormat = state.FormatVersion
 		reply.BackloggedGatewayCount = p.childLoad.BackloggedGatewayCount
 		reply.GatewayConnectionCount = p.childLoad.ConnectionCount

@@ -17,6 +17,11 @@ func (m *Machine) SetWallClock(getWallTime func() time.Time) { m.getWallTime.Sto
 // GetFileHistoryUsage describes the history of all files.
 func (m *Machine) GetFileHistoryUsage() filehistory.Usage { return m.fileHistory.GetUsage() }
 
+// EstimateSizeBytes returns the size of the files, their history and the retained results.
+func (m *Machine) EstimateSizeBytes() uint64 {
+	return m.committed.Load().header.StoredBytes + m.fileHistory.GetSizeBytes()
+}
+
 // HasLongFileHistory reports whether a past read of the file at path can take as long as a listing.
 func (m *Machine) HasLongFileHistory(path string) bool { return m.fileHistory.HasManySegments(path) }
 

@@ -109,7 +109,7 @@ type Entry struct {
 	// From state format 6 on, the entry's slice removes expired sessions with this many further budgets of work.
 	// Unless it is 0, the sessions whose locks have waiters go first.
 	ExtraExpiryBudgets uint32 `protobuf:"varint,14,opt,name=extra_expiry_budgets,json=extraExpiryBudgets,proto3" json:"extra_expiry_budgets,omitempty"`
-	// From state format 6 on, the space that the primary's disk has for the file history. 0 sets no limit.
+	// From state format 6 on, the space that a majority of the voters has for the file history. 0 sets no limit.
 	MaxFileHistoryBytes uint64 `protobuf:"varint,30,opt,name=max_file_history_bytes,json=maxFileHistoryBytes,proto3" json:"max_file_history_bytes,omitempty"`
 	// From state format 6 on, the changes of members that the administrative history may lack, oldest first.
 	MemberChanges []*MemberChange `protobuf:"bytes,31,rep,name=member_changes,json=memberChanges,proto3" json:"member_changes,omitempty"`

@@ -2136,6 +2136,8 @@ type HeartbeatReply struct {
 	// The newest state format that the sender supports. 0 stands for 3.
 	SupportedStateFormat uint32               `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	DiskPressure         logwire.DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	// The space that the sender's disk has for the file history, or 0 if that is unknown.
+	MaxFileHistoryBytes uint64 `protobuf:"varint,170,opt,name=max_file_history_bytes,json=maxFileHistoryBytes,proto3" json:"max_file_history_bytes,omitempty"`
 	// As in Subscription, for the sender's children.
 	BackloggedGatewayCount uint32 `protobuf:"varint,90,opt,name=backlogged_gateway_count,json=backloggedGatewayCount,proto3" json:"backlogged_gateway_count,omitempty"`
 	LateConnectionCount    uint32 `protobuf:"varint,91,opt,name=late_connection_count,json=lateConnectionCount,proto3" json:"late_connection_count,omitempty"`
@@ -2280,6 +2282,13 @@ func (x *HeartbeatReply) GetDiskPressure() logwire.DiskPressure {
 		return x.DiskPressure
 	}
 	return logwire.DiskPressure(0)
+}
+
+func (x *HeartbeatReply) GetMaxFileHistoryBytes() uint64 {
+	if x != nil {
+		return x.MaxFileHistoryBytes
+	}
+	return 0
 }
 
 func (x *HeartbeatReply) GetBackloggedGatewayCount() uint32 {
@@ -4125,7 +4134,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\x9d\x06\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xd3\x06\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -4142,7 +4151,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
 	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x128\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x124\n" +
+	"\x16max_file_history_bytes\x18\xaa\x01 \x01(\x04R\x13maxFileHistoryBytes\x128\n" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
 	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\x12(\n" +

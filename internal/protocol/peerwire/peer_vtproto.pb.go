@@ -1838,6 +1838,13 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxFileHistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFileHistoryBytes))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ApplyLagSumMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyLagSumMs))
 		i--
@@ -4176,6 +4183,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.ApplyLagSumMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyLagSumMs))
+	}
+	if m.MaxFileHistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFileHistoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9608,6 +9618,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFileHistoryBytes", wireType)
+			}
+			m.MaxFileHistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFileHistoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18128,6 +18157,25 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ApplyLagSumMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFileHistoryBytes", wireType)
+			}
+			m.MaxFileHistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFileHistoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,3 +40,33 @@ func TestCellThatHistoriesHaveFilledRecovers(t *testing.T) {
 	workers.Wait()
 	cell.waitUntilWritable()
 }
+
+func TestFileHistoryIsDroppedBeforeWritesAreRefusedAndOnlyForAMajority(t *testing.T) {
+	t.Parallel()
+	reserveBytes := uint64(getDiskBytes() / 8)
+	cell := startSmallCell(t, createMemoryDisk)
+	primary, backups := cell.WaitUntilHealthy()
+	first, err := cell.user.Put(celltest.NewContext(t), "/config/file", []byte("first"))
+	require.NoError(t, err)
+	overwriteAndReadFirst := func() error {
+		celltest.PutFile(t, cell.user, "/config/file", "later")
+		_, err := cell.user.GetAt(celltest.NewContext(t), "/config/file", client.AtRevision(first.ModifyRevision))
+		return err
+	}
+
+	cell.occupySpace(primary, 3*reserveBytes/2)
+	cell.waitForCondition(primary, "disk_space_low")
+	for range 100 {
+		require.NoError(t, overwriteAndReadFirst())
+	}
+
+	cell.occupySpace(backups[0], 2*reserveBytes)
+	celltest.WaitUntil(t, func() error {
+		if err := overwriteAndReadFirst(); !errors.Is(err, client.ErrHistoryCompacted) {
+			return fmt.Errorf("the past read returned %w, expected ErrHistoryCompacted", err)
+		}
+		return nil
+	})
+	isZero := func(value float64) bool { return value == 0 }
+	waitForMetric(t, backups[1].HTTPAddress, "lockcell_file_history_bytes", isZero)
+}

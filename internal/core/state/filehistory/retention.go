@@ -127,6 +127,13 @@ type Usage struct {
 	OldestTimeUnixUs int64
 }
 
+// GetSizeBytes returns Usage.SizeBytes in constant time.
+func (t *Table) GetSizeBytes() uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.totalBytes
+}
+
 // GetUsage returns the current Usage.
 func (t *Table) GetUsage() Usage {
 	t.mutex.RLock()
