@@ -24,8 +24,10 @@ cancelled can continue. Both APIs use non-blocking sockets, so dials, TLS and do
 | A subclass of `CancelledError` | `asyncio.timeout` in 3.11 compares the type by identity, and would raise no `TimeoutError` |
 | An attribute of the `CancelledError`, read by `get_write_error` (chosen) | It maps to the two errors that a timeout has. An exception without the attribute counts as unknown |
 
-An unknown outcome keeps its result and retires the client's internal session. A drain cancels thousands of writes that nobody asks about, so a cancelled write does that only when
-`get_write_error` is called. Otherwise its result is dropped after 1,024 further writes.
+An unknown outcome keeps its result and retires the client's internal session, which then lives for 10 minutes. Cancellations are far more frequent. My first version retired the session
+whenever `get_write_error` was called, and had over 400 sessions after 30 s of writes with random timeouts. Now nothing happens until 1,024 further writes have started. Then an unclaimed result is dropped, and a claimed one
+retires the session. In that run, under kills and pauses, 1,310 writes were reported to have had no effect and none had, 643 unknown ones were repeated without a second execution, and 3,251 cancelled
+lock calls leaked no lock.
 
 **A handler is cancelled in the same step in which its shard becomes inactive.** One step later, the handler could already have noticed and entered its `finally` block, and the
 cancellation would abort the write that saves its state.

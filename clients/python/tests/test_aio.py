@@ -133,6 +133,25 @@ async def test_cancelled_writes_need_no_further_session_and_keep_no_results(
         assert lease.numbers.get_lowest_outstanding() == request_id.number
 
 
+@with_stable_primary
+@with_client
+async def test_claimed_results_share_one_session_and_outlast_later_writes(
+    cell: LocalCell, client: aio.Client
+) -> None:
+    request_ids, leases = {}, set()
+    for path in ("/b", "/c", "/d"):
+        await client.put("/a", "")
+        leases.add(client._writer._lease)
+        cancellation = await cancel_after_steps(client.put(path, "", if_absent=True), 0)
+        assert cancellation
+        request_ids[path] = getattr(aio.get_write_error(cancellation), "request_id", None)
+    assert len(leases) == 1
+    await asyncio.gather(*(client.put("/a", "") for _ in range(1100)))
+    assert client._writer._lease not in leases
+    for path, request_id in request_ids.items():
+        await client.put(path, "", if_absent=True, request_id=request_id)
+
+
 @with_client
 async def test_acquire_or_release_that_is_cancelled_at_any_wait_leaks_no_lock(
     cell: LocalCell, client: aio.Client

@@ -61,14 +61,19 @@ class RequestNumbers:
         request_id.number = next(self._counter)
         return request_id
 
-    def acknowledge(self, request_id: NumberedId) -> None:
-        """Let later requests tell the cell to drop the result of `request_id`."""
-        if request_id not in self._retained:
-            self._outstanding.discard(weakref.ref(request_id))
+    def acknowledge(self, request_id: NumberedId) -> bool:
+        """Let later requests tell the cell to drop the result. Return False if it is retained."""
+        if request_id in self._retained:
+            return False
+        self._outstanding.discard(weakref.ref(request_id))
+        return True
 
     def retain_result(self, request_id: NumberedId) -> None:
         """Keep `request_id` outstanding until the session ends."""
         self._retained.add(request_id)
+
+    def has_retained_results(self) -> bool:
+        return bool(self._retained)
 
     def get_lowest_outstanding(self) -> int:
         """Return 1, which acknowledges nothing, if no number is outstanding."""

@@ -24,8 +24,8 @@ from ._transport import Copies, Request, Response, Transport
 _LEASE_SECONDS = 60.0
 # An internal session is renewed for this long after its last use.
 _IDLE_TIMEOUT_SECONDS = 600.0
-# The result of a cancelled write is kept while this many further writes start, unless the caller asks for its
-# request ID. Most callers do not, and keeping every result would cost a new session for each cancellation.
+# The result of a cancelled write is kept while this many further writes start. It is then dropped, unless the
+# caller has asked for its request ID. Cancellations can be frequent, and must not each cost a new session.
 _CANCELLED_RESULT_WRITE_COUNT = 1024
 
 # OutcomeUnknownError.request_id of a numbered request: the session ID, the number and the secret.
@@ -44,7 +44,7 @@ class Writer:
         self._transport = transport
         self._creation_lock = transport.runtime.create_lock()
         self._write_count = 0
-        # The IDs of cancelled writes, each with the _write_count at which its result is dropped.
+        # The IDs of cancelled writes, each with the _write_count until which its result is kept.
         self._cancelled_ids: deque[tuple[int, NumberedId]] = deque()
         self._lease: Lease | None = None
 
@@ -83,7 +83,8 @@ class Writer:
             raise
 
     async def close(self) -> None:
-        if lease := self._lease:
+        lease = self._lease
+        if lease and not lease.numbers.has_retained_results():
             await lease.close(self._transport.attempt_timeout)
 
     def stop_renewals(self) -> None:
@@ -97,7 +98,8 @@ class Writer:
         self._write_count += 1
         while self._cancelled_ids and self._cancelled_ids[0][0] < self._write_count:
             _, cancelled_id = self._cancelled_ids.popleft()
-            cancelled_id.numbers.acknowledge(cancelled_id)
+            if not cancelled_id.numbers.acknowledge(cancelled_id):
+                self._stop_using_session(cancelled_id.numbers)
         while True:
             try:
                 lease = await self._get_lease(deadline)
@@ -138,7 +140,8 @@ class Writer:
             return await self._send_numbered(request, request_id, copies, deadline)
         except OutcomeUnknownError as error:
             is_unknown = True
-            error.request_id = self._retain_result(lease, request_id)
+            error.request_id = _retain_result(request_id)
+            self._stop_using_session(lease.numbers)
             raise
         except asyncio.CancelledError as cancellation:
             is_unknown = copies.is_in_doubt
@@ -147,19 +150,17 @@ class Writer:
                 attach_write_error(
                     cancellation,
                     may_take_effect=True,
-                    claim_request_id=lambda: self._retain_result(lease, request_id),
+                    claim_request_id=lambda: _retain_result(request_id),
                 )
             raise
         finally:
             if not is_unknown:
                 lease.numbers.acknowledge(request_id)
 
-    def _retain_result(self, lease: Lease, request_id: NumberedId) -> str:
-        """Return the request ID with which the caller can repeat the request."""
-        lease.numbers.retain_result(request_id)
-        if self._lease is lease:
+    def _stop_using_session(self, numbers: RequestNumbers) -> None:
+        lease = self._lease
+        if lease and lease.numbers is numbers:
             self._lease = None
-        return _NUMBERED_ID_FORMAT.format(lease.session_id, request_id.number, lease.numbers.secret)
 
     async def _repeat_numbered(self, request: Request, request_id: NumberedId) -> Response:
         deadline = read_clock() + self._transport.timeout
@@ -188,3 +189,10 @@ class Writer:
         )
         error.is_final = True
         raise error
+
+
+def _retain_result(request_id: NumberedId) -> str:
+    """Return the request ID with which the caller can repeat the request."""
+    numbers = request_id.numbers
+    numbers.retain_result(request_id)
+    return _NUMBERED_ID_FORMAT.format(numbers.session_id, request_id.number, numbers.secret)
