@@ -41,3 +41,23 @@ The table gives the removed lines in the diff of a file with 4,096 lines after 2
 
 `go-udiff` stops searching after 100 edits, so it hides a large change of a shard map. The anchored diff was chosen. Its output is correct but long for a file without unique lines.
 The replica computes the diff of the status page, so the page needs no library.
+
+## Measurements
+
+Three replicas and the client shared two cores. Current and past reads alternated, and the table has the range of the medians of three runs,
+each before and after 500,000 versions of other paths. Java had five runs without those.
+
+| Operation | Go | HTTP | Command line | Java |
+|---|---|---|---|---|
+| Past read of 100 bytes, relative to a current one | 1.2-1.5 | 1.2-1.3 | 1.1-1.2 | 1.2-1.3 |
+| The same with 256 KiB | 1.1-1.2 | 1.1-1.2 | 0.9-1.1 | 1.1-1.2 |
+| Past listing of a tree of 100,000 files, or of its top level in HTTP | 1.0-1.1 | 1.2-1.3 | 1.1-1.2 | |
+| Revert of 10 among 100,000 files | 6-11 ms | 7-13 ms | 23-49 ms | 79-140 ms, in a first call |
+
+Those reverts delayed another client's request by at most 7 ms. Reverting the deletion of all 100,000 files took 11 to 13 s, with delays up to 44 ms.
+A later revert to the same point takes about 4 s, because all those files then have other versions with the same content.
+One case missed the factor of two: a past listing of `/` took 19 to 20 times as long (about 25 ms) after a directory with 100,000 files was created later.
+
+**Failure.** The first HTTP revert of 20,000 files stalled: each copy committed one transaction and was then refused as overloaded. The first guess was that the Java client
+left a replica that seemed silent, but a test of that passed without a fix. The cause was that a large response keeps its share of the gateway's memory until the handler returns,
+so the revert waited for its own earlier responses. Each step now has its own context, which `TestLargeRevertDoesNotExhaustItsOwnCredit` checks.
