@@ -158,7 +158,9 @@ func chooseLane(call *Call) int {
 func (r *Router) enqueue(call *Call) {
 	f := &r.forwarder
 	f.lastToken++
-	call.token, call.sizeBytes = f.lastToken, call.Request.SizeVT()+commandOverheadBytes
+	// The release of each shard costs every member as much as a command.
+	commandCount := max(len(call.Request.GetReleaseShards().GetGrants()), 1)
+	call.token, call.sizeBytes = f.lastToken, call.Request.SizeVT()+commandCount*commandOverheadBytes
 	f.callByToken[call.token] = call
 	call.laneIndex = chooseLane(call)
 	f.lanes[call.laneIndex].queue = append(f.lanes[call.laneIndex].queue, call)

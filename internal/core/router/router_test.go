@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -223,6 +224,18 @@ func TestReleaseOvertakesClosesThatExceedTheWindow(t *testing.T) {
 	require.Less(t, len(f.takeSentTokens()), closeCount)
 	release := f.submit(&wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{}}})
 	require.Equal(t, []uint64{release.token}, f.takeSentTokens())
+}
+
+// Nothing passes an entry in the log, so a renewal waits for the application of every release that was sent before it.
+func TestRenewalOvertakesTheShardsOfAMassRelease(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	grants := slices.Repeat([]*wire.ShardGrant{{Index: 1, Sequencer: 1}}, wire.MaxShardsPerCommand)
+	for range 100 {
+		f.submit(&wire.Request{Operation: &wire.Request_ReleaseShards{ReleaseShards: &wire.ReleaseShards{Grants: grants}}})
+	}
+	require.LessOrEqual(t, len(f.takeSentTokens())*len(grants), 1024)
+	renewal := f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{}}})
+	require.Equal(t, []uint64{renewal.token}, f.takeSentTokens())
 }
 
 func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
