@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/report"
 	"github.com/rookline/lockcell/internal/network/pki"
@@ -170,6 +171,21 @@ func TestExistingCellIsCheckedUnderNewPrefix(t *testing.T) {
 	}
 	runner := startRunner(t, "startnodes 3", flag)
 	require.EqualError(t, runner.Wait(), "exit status 2")
+}
+
+// The workers of one process would otherwise inherit all shards while the others close, and lose their sessions.
+func TestShardsOfAWorkerAreLimitedBeforeTheWorkersClose(t *testing.T) {
+	t.Parallel()
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
+	startRunner(t, "spawn shards 6 shards=60 crash_interval=0 handover_interval=0; wait 500",
+		"--existing-cell="+cell.Endpoints()[0]).requireVerdict(report.VerdictPassed)
+	user := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
+	var limits []int
+	for group, err := range user.ListGroups(celltest.NewContext(t), "/") {
+		require.NoError(t, err)
+		limits = append(limits, group.MaxShardsPerWorker)
+	}
+	require.Equal(t, []int{44}, limits)
 }
 
 func TestOnlyAClientKeyIsSentToAgents(t *testing.T) {

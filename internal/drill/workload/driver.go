@@ -82,6 +82,7 @@ type GroupClient interface {
 	// CountSettledShards counts the shards that are served and not moving.
 	CountSettledShards(ctx context.Context, group Group) (int, error)
 	ResizeGroup(ctx context.Context, group Group) error
+	LimitShardsPerWorker(ctx context.Context, group Group, shardCount int) error
 	SetShardCosts(ctx context.Context, group Group, costs map[int]int) error
 	CordonZone(ctx context.Context, group Group, zone int) error
 	// FollowShardTable returns once it has loaded the group's table, which it follows until the Client ends.

@@ -44,6 +44,11 @@ type stateVerifier interface {
 	verifyState(ctx context.Context) error
 }
 
+// closePreparer is a behavior with a step that precedes the closing of its workers.
+type closePreparer interface {
+	prepareClose(ctx context.Context)
+}
+
 // taskRun is one Host's slice of one task.
 type taskRun struct {
 	Prepare
@@ -203,6 +208,9 @@ func (r *taskRun) close(ctx context.Context) {
 	r.scheduler.endAt(0)
 	r.endBackground()
 	r.endTimedOperations()
+	if preparer, hasStep := r.behavior.(closePreparer); hasStep && wasStarted {
+		preparer.prepareClose(ctx)
+	}
 	r.closeWorkers(ctx, r.listLiveWorkers())
 	r.background.Wait()
 	if wasStarted {

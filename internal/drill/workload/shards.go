@@ -16,6 +16,12 @@ import (
 // zoneCount is the number of zones. A worker's zone is its index modulo this.
 const zoneCount = 3
 
+const (
+	// maxSharesDuringClose is how many times its initial share a worker can own while the workers close.
+	maxSharesDuringClose = 4
+	shardLimitTimeout    = 3 * time.Second
+)
+
 // shardsTask runs its workers in one group of package client/shards. Each iteration increments the
 // fenced counter of an owned shard. Workers crash, drain and join on a schedule.
 type shardsTask struct {
@@ -136,6 +142,25 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 	return waitForCheck(ctx, t.getAssignmentTimeout(), func(ctx context.Context) error {
 		return errors.Join(t.checkConvergence(ctx), t.checkRouters())
 	})
+}
+
+// prepareClose limits the shards of each worker. The last workers to close would otherwise inherit the whole group, and
+// as they share one process, its handlers would starve their renewals. The slices close concurrently, so each one
+// sets the limit.
+func (t *shardsTask) prepareClose(ctx context.Context) {
+	group := t.getGroup()
+	limit := maxSharesDuringClose * (1 + group.ShardCount/t.Task.WorkerCount)
+	if limit >= group.ShardCount {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardLimitTimeout)
+	defer cancel()
+	err := t.host.useClient(ctx, &t.Environment, t.Slice, 0, func(client Client) error {
+		return client.(GroupClient).LimitShardsPerWorker(ctx, group, limit)
+	})
+	if err != nil {
+		t.host.logger.Warn("the shards of each worker were not limited", "task_id", t.TaskID, "error", err)
+	}
 }
 
 func (t *shardsTask) recordShardCount(sent time.Duration, shardCount int) {

@@ -75,6 +75,10 @@ func (c *nativeClient) ResizeGroup(ctx context.Context, group workload.Group) er
 	return c.client.ResizeGroup(ctx, group.Path, group.ShardCount)
 }
 
+func (c *nativeClient) LimitShardsPerWorker(ctx context.Context, group workload.Group, shardCount int) error {
+	return c.client.ConfigureGroup(ctx, group.Path, client.WithMaxShardsPerWorker(shardCount))
+}
+
 func (c *nativeClient) SetShardCosts(ctx context.Context, group workload.Group, costs map[int]int) error {
 	return c.client.SetShardCosts(ctx, group.Path, costs)
 }
