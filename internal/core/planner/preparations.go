@@ -44,6 +44,9 @@ func (r *round) resolvePreparations() {
 			continue
 		}
 		owner, successor := r.findWorker(s.Owner), r.findWorker(s.Successor)
+		if owner.SessionID == 0 {
+			continue // It has left since the shard was read, and the successor has the shard.
+		}
 		reason := s.Preparation.Reason
 		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
 		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned

@@ -34,7 +34,12 @@ func GetShardPath(groupPath string, index uint32) string {
 
 // GetWorkerPath returns the path of the events of a worker of the group at groupPath.
 func GetWorkerPath(groupPath string, sessionID uint64) string {
-	return groupPath + "/workers/" + strconv.FormatUint(sessionID, 10)
+	return string(AppendWorkerPath(nil, groupPath, sessionID))
+}
+
+// AppendWorkerPath appends the result of GetWorkerPath to buffer.
+func AppendWorkerPath(buffer []byte, groupPath string, sessionID uint64) []byte {
+	return strconv.AppendUint(append(append(buffer, groupPath...), "/workers/"...), sessionID, 10)
 }
 
 // FormatLabels returns labels in the form KEY=VALUE, in order of key.

@@ -200,8 +200,10 @@ func (t *Table) findShardHolder(g *group, index uint32) *locks.Claim {
 func (t *Table) emitWorkerEvent(
 	eventType wire.Event_Type, cause wire.Event_Cause, w *worker, index uint32, sequencer uint64,
 ) {
-	path := []byte(wire.GetWorkerPath(w.group.path, w.sessionID))
-	t.tx.EmitLockEvent(eventType, cause, path, sequencer, w.sessionID, wire.LockMode_EXCLUSIVE)
+	if t.eventWorker != w {
+		t.eventWorker, t.eventPath = w, wire.AppendWorkerPath(t.eventPath[:0], w.group.path, w.sessionID)
+	}
+	t.tx.EmitLockEvent(eventType, cause, t.eventPath, sequencer, w.sessionID, wire.LockMode_EXCLUSIVE)
 	if eventType == wire.Event_WORKER_JOINED {
 		t.tx.AppendGroupFields(index, w.group.ShardCount, w.name, []byte(w.value))
 	} else {

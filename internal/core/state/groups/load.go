@@ -78,7 +78,7 @@ func (t *Table) loadGroupRecord(key, value []byte) error {
 		g.pins[uint32(number)] = string(value)
 		t.cordonAndPinCount++
 	case tagWorker:
-		w := &worker{group: g, sessionID: number}
+		w := &worker{group: g, sessionID: number, recordHash: codec.HashRecord(key, value)}
 		w.session, _ = t.sessions.Find(number)
 		if w.session == slab.None {
 			return sessions.NewAbsentSessionError(number)

@@ -70,6 +70,10 @@ func (t *Table) reportPreparations(request *wire.ReportPreparations, caller *log
 	}
 	g := w.group
 	for _, report := range request.Preparations {
+		t.prefetch.addShard(g, report.Index)
+	}
+	t.prefetch.loadShards()
+	for _, report := range request.Preparations {
 		claims := g.getClaims(report.Index)
 		switch current := claims.preparation; {
 		case claims.successor != w || current.Revision != report.Revision || current.IsPrepared:

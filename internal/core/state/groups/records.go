@@ -96,7 +96,7 @@ func (t *Table) writeWorker(w *worker) {
 			t.value = codec.AppendNumbers(t.value, uint64(index))
 		}
 	}
-	t.tx.Writes.Set(t.buildGroupNumberKey(w.group, tagWorker, w.sessionID), t.value)
+	w.recordHash = t.tx.Writes.Replace(t.buildGroupNumberKey(w.group, tagWorker, w.sessionID), t.value, w.recordHash)
 	t.markChanged(w.group)
 }
 

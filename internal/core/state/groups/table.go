@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/access"
+	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/locks"
 	"github.com/rookline/lockcell/internal/core/state/sessions"
 	"github.com/rookline/lockcell/internal/core/state/slab"
@@ -64,6 +65,9 @@ type Table struct {
 	grantReason wire.Event_Cause
 	// version counts the changes since Open. It is not replicated.
 	version uint64
+	// eventPath is the path of eventWorker, which had the last event of a worker and often has the next.
+	eventWorker *worker
+	eventPath   []byte
 	// The remaining fields are scratch space.
 	key, value []byte
 	prefetch   prefetchState
@@ -207,6 +211,8 @@ type worker struct {
 	// 5.
 	hasFailedOnlyToPrepare bool
 
+	// recordHash saves the lookup of the record, which a mass crash would read from the disk.
+	recordHash codec.RecordHash
 	// crashKeys is derived from name and host.
 	crashKeys crashKeys
 	// Derived from the claims.

@@ -209,9 +209,10 @@ func (t *Table) DeleteSessionWorkers(s *sessions.Session) {
 
 func (t *Table) deleteWorker(w *worker, cause wire.Event_Cause) {
 	t.removeWorker(w)
-	t.tx.Writes.Delete(t.buildGroupNumberKey(w.group, tagWorker, w.sessionID))
+	t.tx.Writes.Remove(t.buildGroupNumberKey(w.group, tagWorker, w.sessionID), w.recordHash)
 	t.recordMembershipChange(w.group)
 	t.emitWorkerEvent(wire.Event_WORKER_LEFT, cause, w, 0, 0)
+	t.eventWorker = nil // It would keep a deleted group in memory.
 }
 
 // findWorkerGrant returns the claim with which w holds a shard under sequencer.
