@@ -121,7 +121,7 @@ func TestLongRoundTripEnlargesTheCommands(t *testing.T) {
 	f, _, first := startLargeRound(t)
 	require.Nil(t, f.submit(first).Error)
 	f.planner.SetRoundTrip(time.Second)
-	require.Len(t, f.planner.Plan(f.machine)[0].GetAssignShards().Assignments, wire.MaxAssignmentsPerCommand)
+	require.Len(t, f.planner.Plan(f.machine)[0].GetAssignShards().Assignments, 2*planner.MaxAssignmentsPerPlan)
 	require.True(t, f.planner.HasBacklog())
 }
 

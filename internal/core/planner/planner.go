@@ -16,7 +16,7 @@ import (
 
 // MaxAssignmentsPerPlan limits the commands of one call of Plan, for which other requests wait, unless SetRoundTrip
 // raises that limit. With fast commits, twice as many made a first assignment no faster, and the p99 1.5 times as long.
-const MaxAssignmentsPerPlan = wire.MaxAssignmentsPerCommand / 2
+const MaxAssignmentsPerPlan = 512
 
 const (
 	// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
@@ -27,7 +27,7 @@ const (
 	// maxRoundAge bounds how long the rest of a round delays more urgent assignments, such as those after a crash.
 	maxRoundAge = 4 * time.Second
 	// roundTripPerAssignment is about twice the time in which a member applies one assignment.
-	roundTripPerAssignment = 10 * time.Microsecond
+	roundTripPerAssignment = 7 * time.Microsecond
 )
 
 // Planner holds a copy of the groups of one state machine. The zero value is ready for use.

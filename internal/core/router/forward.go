@@ -148,6 +148,8 @@ func chooseLane(call *Call) int {
 		return laneReleases // Also the relayed reads that start lock waits and watches.
 	case operation.Class != wire.ClassMutation:
 		return laneRelayedReads
+	case call.Request.GetAssignShards() != nil:
+		return laneSmall // The planner paces its commands, and unowned shards must not wait for a bulk import.
 	case call.sizeBytes < largeRequestBytes && !call.IsBulk:
 		return laneSmall
 	default:

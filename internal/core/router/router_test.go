@@ -238,6 +238,19 @@ func TestRenewalOvertakesTheShardsOfAMassRelease(t *testing.T) {
 	require.Equal(t, []uint64{renewal.token}, f.takeSentTokens())
 }
 
+func TestLargeCommandOfThePlannerOvertakesLargeWrites(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	for range 4 {
+		f.submit(newWrite(MaxCreditBytes / 2))
+	}
+	f.takeSentTokens()
+	assignments := slices.Repeat([]*wire.ShardAssignment{{SessionId: 1 << 50}}, wire.MaxAssignmentsPerCommand)
+	command := f.submit(&wire.Request{
+		Operation: &wire.Request_AssignShards{AssignShards: &wire.AssignShards{Assignments: assignments}},
+	})
+	require.Equal(t, []uint64{command.token}, f.takeSentTokens())
+}
+
 func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary", Lagging: true})
 	writeCount := 4 * MaxCreditBytes / largeRequestBytes

@@ -16,7 +16,7 @@ const (
 	// MaxShardsPerCommand bounds ReleaseShards and ReportPreparations.
 	MaxShardsPerCommand = 256
 	// MaxAssignmentsPerCommand bounds AssignShards, and thus what the planner achieves in the latency of one write.
-	MaxAssignmentsPerCommand = 1024
+	MaxAssignmentsPerCommand = 2048
 	MaxGroupDelayMs          = 3_600_000
 	MaxShardCost             = 1_000_000
 	MaxCostsPerCommand       = 1024
