@@ -198,9 +198,6 @@ func (m *Machine) applyBody(body *logwire.Entry, gatewayNonce uint64, output *Ou
 		m.initialize(body.Initialize)
 	}
 	m.tx.UpgradeFormat(body.StateFormat)
-	if m.tx.Header.Format >= wire.StateFormat6 && body.TimeUnixUs != 0 {
-		m.tx.Header.EntryTimeUnixUs = body.TimeUnixUs
-	}
 	if body.ColdStartFloor != 0 {
 		m.tx.RaiseCounters(body.ColdStartFloor)
 	}

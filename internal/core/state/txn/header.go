@@ -64,10 +64,8 @@ type Header struct {
 type format6Fields struct {
 	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
 	SubscriberCount, RegistryVersion uint64
-	// EntryTimeUnixUs is Position.TimeUnixUs.
-	EntryTimeUnixUs int64
-	LockJournal     LockJournal
-	FileHistory     FileHistory
+	LockJournal                      LockJournal
+	FileHistory                      FileHistory
 }
 
 // format5Fields is zero before the upgrade to format 5.
@@ -126,7 +124,7 @@ func (h *Header) NeedsClock() bool {
 func (h *Header) GetPosition(metadata []byte) Position {
 	return Position{
 		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
-		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(), TimeUnixUs: h.EntryTimeUnixUs,
+		CounterOffset: h.CounterOffset, MaxCounter: h.getMaxCounter(), TimeUnixUs: h.FileHistory.TimeUnixUs,
 		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: h.NeedsClock(), SubscriberCount: h.SubscriberCount,
 		RecordedMembershipVersion: h.FileHistory.RecordedMembershipVersion,
 		GrantDelay:                max(h.GrantsResumeAt-h.LeaseClock, 0),
