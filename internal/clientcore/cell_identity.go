@@ -171,7 +171,7 @@ func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Dur
 		}
 	}
 	for _, target := range unasked {
-		if p.countSockets() == maxSocketCount {
+		if p.countSockets() >= maxSocketCount {
 			index := slices.IndexFunc(shuffled, func(e *endpoint) bool {
 				return e.hasSocket() && e != p.survey.candidates[0] && getDeadline(e) == Never
 			})
@@ -218,9 +218,9 @@ func (e *endpoint) isSurveyed() bool {
 	return !e.isStandbyMember && (!e.isLearned || (e.isListed && !e.isGatewayOnly))
 }
 
-// getCellID returns the cell ID that the gateway at e reports, or 0 if it is unknown.
+// getCellID returns the cell ID that the gateway at e reports, or 0 if it is unknown or the gateway is silent.
 func (e *endpoint) getCellID() uint64 {
-	if e.connection != nil {
+	if e.connection != nil && !e.connection.isSilent {
 		return e.connection.status.GetCellId()
 	}
 	return e.heldHello.GetStatus().GetCellId()

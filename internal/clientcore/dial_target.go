@@ -14,7 +14,6 @@ const (
 	groupVoters
 	// groupNewVoters holds the learned voters that no dial has reached yet.
 	groupNewVoters
-	groupStandbyMembers
 	groupCount
 )
 
@@ -25,8 +24,6 @@ func (e *endpoint) getGroup() dialGroup {
 	switch {
 	case e.isGatewayOnly:
 		return groupGateways
-	case e.isStandbyMember:
-		return groupStandbyMembers
 	case e.isListed && e.isLearned && !e.wasReached:
 		return groupNewVoters
 	default:
@@ -43,19 +40,6 @@ func (p *Pool) countGroups() (count int) {
 	return count
 }
 
-// getPromotionSearchTime returns when the pool begins to use its sockets for standby members, which serve only after a
-// promotion. No failover lasts that long.
-func (p *Pool) getPromotionSearchTime() time.Duration {
-	switch {
-	case !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return !e.isStandbyMember }):
-		return 0
-	case p.dials.need == needService:
-		return p.getOverdueTime()
-	default:
-		return Never
-	}
-}
-
 // selectDialTarget returns the idle endpoint to dial for the current need. Without one, it returns when the backoff of
 // one ends.
 func (p *Pool) selectDialTarget(now time.Duration) (target *endpoint, eligibleAt time.Duration) {
@@ -65,9 +49,7 @@ func (p *Pool) selectDialTarget(now time.Duration) (target *endpoint, eligibleAt
 	eligibleAt = Never
 	for _, e := range p.slots {
 		switch {
-		case !e.isIdle() || e.isUnlisted():
-		case e.isStandbyMember && now < p.getPromotionSearchTime():
-			eligibleAt = min(eligibleAt, p.getPromotionSearchTime())
+		case !e.isIdle() || e.isUnlisted() || p.awaitsPromotion(e):
 		case s.need == needService:
 			candidates = append(candidates, e)
 		case s.need == needPlacement && !p.isBetterThanPair(e, first, standby):

@@ -96,7 +96,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if dialTime := max(s.dueAt, target.retryAt, p.getPermittedDialTime(now)); now < dialTime {
 		return dialTime
 	}
-	if p.countSockets() == maxSocketCount {
+	if p.countSockets() >= maxSocketCount {
 		unneeded := p.selectUnneededSocket(target, now)
 		if unneeded == nil {
 			return now + p.scaleToLease(dialDelay)
@@ -158,7 +158,7 @@ func (p *Pool) updateNeed(now time.Duration) {
 	}
 	wasOutage, isDormant := s.isOutage, p.active != nil && p.active.isDormant
 	s.isOutage = need == needService && (wasOutage || isDormant || now < s.budget.getDialTime(true))
-	if max(need, s.need) != needPlacement && p.countSockets() == maxSocketCount {
+	if max(need, s.need) != needPlacement && p.countSockets() >= maxSocketCount {
 		s.retainUntil = now + p.addPhase(extraConnectionRetention)
 	}
 	if need == s.need {
@@ -258,7 +258,7 @@ func (p *Pool) getMinDialInterval() time.Duration {
 		interval = p.getMaxDialInterval()
 	case isQueued:
 		interval = min(p.getMaxDialInterval(), p.getOverdueTime()-last.dialedAt)
-	case socketCount == maxSocketCount && p.cellID == 0:
+	case socketCount >= maxSocketCount && p.cellID == 0:
 		interval = surveyTimeout // The survey then need not repeat the abandoned dial.
 	}
 	return max(interval, handshakeRoundTripCount*p.roundTrips[last.getLocation()])
@@ -302,7 +302,7 @@ func (p *Pool) selectUnneededSocket(target *endpoint, now time.Duration) (newest
 	}
 	for _, e := range p.slots {
 		switch {
-		case !e.isDialing:
+		case !e.isDialing || p.awaitsPromotion(e):
 		case !p.config.Host.IsAcknowledged(e.index):
 			return e
 		case p.dials.need == needService && (newest == nil || e.dialedAt > newest.dialedAt):
@@ -313,7 +313,8 @@ func (p *Pool) selectUnneededSocket(target *endpoint, now time.Duration) (newest
 		return newest
 	}
 	for _, c := range slices.Backward(p.connections) {
-		if (p.dials.need == needService || !c.isWorking()) && !c.hasUnrepeatableCall() {
+		if (p.dials.need == needService || !c.isWorking()) && !c.hasUnrepeatableCall() &&
+			!p.awaitsPromotion(c.endpoint) {
 			return c.endpoint
 		}
 	}
@@ -352,7 +353,7 @@ func (p *Pool) abandonSocket(e *endpoint, now time.Duration) {
 
 func (p *Pool) countSockets() (socketCount int) {
 	for _, e := range p.slots {
-		if e.hasSocket() {
+		if e.hasSocket() && !p.awaitsPromotion(e) {
 			socketCount++
 		}
 	}
@@ -361,7 +362,7 @@ func (p *Pool) countSockets() (socketCount int) {
 
 func (p *Pool) countAnsweringConnections() (connectionCount int) {
 	for _, c := range p.connections {
-		if !c.isSilent {
+		if !c.isSilent && !p.awaitsPromotion(c.endpoint) {
 			connectionCount++
 		}
 	}

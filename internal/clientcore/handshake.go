@@ -72,11 +72,9 @@ func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration
 
 // acceptHello processes the hello of a gateway of the pool's cell, or of none.
 func (p *Pool) acceptHello(target *endpoint, hello *wire.ServerHello, now time.Duration) {
-	target.isStandbyMember = hello.GetStatus().GetIsStandbyMember()
+	status := hello.GetStatus()
+	target.isStandbyMember = status.GetIsStandbyMember() || target.isStandbyMember && status.GetCellId() == 0
 	switch {
-	case target.isStandbyMember && now < p.getPromotionSearchTime():
-		p.config.Host.Close(target.index)
-		p.finishDial(target, nil, now)
 	case hello.Error != nil:
 		p.config.Host.Close(target.index)
 		p.failDial(target, CheckHello(target.address, hello), now)

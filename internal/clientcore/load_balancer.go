@@ -12,7 +12,7 @@ import (
 // no endpoint.
 func (p *Pool) mayBeLoadBalancer(e *endpoint) bool {
 	configuredIndex := slices.Index(p.config.Endpoints, e.address)
-	if p.config.DisableProbes || p.cellID == 0 || configuredIndex < 0 {
+	if p.config.DisableProbes || p.cellID == 0 || configuredIndex < 0 || e.isStandbyMember {
 		return false
 	}
 	return !p.isMemberAddress(e.address) && (len(p.endpoints) == 1 ||

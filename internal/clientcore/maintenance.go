@@ -21,7 +21,7 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	p.measureRoundTrips()
 	p.selectActive(now)
 	p.updateNeed(now)
-	wakeTime = min(wakeTime, p.closeExtraConnections(now), p.maybeDial(now))
+	wakeTime = min(wakeTime, p.searchPromotion(now), p.closeExtraConnections(now), p.maybeDial(now))
 	if p.active == nil {
 		p.selectActive(now) // The dial has replaced it.
 	}

@@ -28,13 +28,14 @@ type scenario struct {
 	clientFiles pki.Files
 	classPath   string
 	subjects    []*subject
+	standbys    []*localcell.Replica
 }
 
 // injectFault executes a line that starts with "@".
 func (s *scenario) injectFault(words []string) {
 	s.t.Helper()
 	switch words[0] {
-	case "start": // [tls] [workload_identity] [faults] [single] [gateway]
+	case "start": // [tls] [workload_identity] [faults] [single] [gateway] [standbys]
 		s.start(words[1:])
 	case "restart_primary":
 		s.cell.RestartPrimary()
@@ -45,6 +46,7 @@ func (s *scenario) injectFault(words []string) {
 			s.cell.WaitUntilHealthy()
 		}
 	case "pause": // voters|gateways
+		s.waitForStandbys()
 		for _, member := range s.selectMembers(words[1]) {
 			require.NoError(s.t, member.Pause())
 		}
@@ -62,6 +64,14 @@ func (s *scenario) injectFault(words []string) {
 		s.cell.ReplaceAuthority(s.clientFiles)
 	case "restore":
 		s.restoreCell()
+	case "create_group": // PATH. The session of a client's write has a long lease, which a promotion would wait for.
+		for _, subject := range s.subjects {
+			celltest.RequireCommand(s.t, s.cell, "shards", "create", subject.expandWord(words[1]), "--count=1",
+				"--start-delay=0")
+		}
+	case "promote":
+		endpoints, _ := formatAddresses(s.standbys)
+		celltest.RequireCommand(s.t, s.cell, "promote", "--grant-delay=0", "--endpoints="+endpoints)
 	default:
 		s.t.Fatalf("unknown fault %q", words[0])
 	}
@@ -82,10 +92,12 @@ func (s *scenario) start(flags []string) {
 		_, err := s.cell.AddGateway(celltest.NewContext(s.t), localcell.Addresses{})
 		require.NoError(s.t, err)
 	}
-	var httpAddresses []string
-	for _, replica := range s.cell.Replicas {
-		httpAddresses = append(httpAddresses, replica.HTTPAddress)
+	for slices.Contains(flags, "standbys") && len(s.standbys) < 3 {
+		standby, err := s.cell.StartGateway(celltest.NewContext(s.t), localcell.Addresses{}, "--role=standby")
+		require.NoError(s.t, err)
+		s.standbys = append(s.standbys, standby)
 	}
+	endpoints, httpEndpoints := formatAddresses(slices.Concat(s.cell.Replicas, s.standbys))
 	if hasWorkloadIdentity {
 		s.clientFiles.CA = s.cell.OperatorFiles.CA
 		celltest.RequireCommand(s.t, s.cell, "acl", "set", "/", workloadID, "read,write,lock")
@@ -93,12 +105,27 @@ func (s *scenario) start(flags []string) {
 		s.clientFiles = s.cell.Authority.Issue("worker", pki.RoleOperator)
 	}
 	s.subjects = startAdapters(s.t, s.classPath, map[string]string{
-		"LOCKCELL_ENDPOINTS":      strings.Join(s.cell.Endpoints(), ","),
-		"LOCKCELL_HTTP_ENDPOINTS": strings.Join(httpAddresses, ","),
+		"LOCKCELL_ENDPOINTS":      endpoints,
+		"LOCKCELL_HTTP_ENDPOINTS": httpEndpoints,
 		"LOCKCELL_TLS_CA":         s.clientFiles.CA,
 		"LOCKCELL_TLS_CERT":       s.clientFiles.Certificate,
 		"LOCKCELL_TLS_KEY":        s.clientFiles.Key,
 	})
+}
+
+func formatAddresses(members []*localcell.Replica) (endpoints, httpEndpoints string) {
+	var clientAddresses, httpAddresses []string
+	for _, member := range members {
+		clientAddresses = append(clientAddresses, member.ClientAddress)
+		httpAddresses = append(httpAddresses, member.HTTPAddress)
+	}
+	return strings.Join(clientAddresses, ","), strings.Join(httpAddresses, ",")
+}
+
+func (s *scenario) waitForStandbys() {
+	if len(s.standbys) > 0 {
+		celltest.WaitForCurrentIndex(s.t, slices.Concat(s.cell.Replicas, s.standbys))
+	}
 }
 
 func (s *scenario) selectMembers(role string) []*localcell.Replica {

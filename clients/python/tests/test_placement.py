@@ -27,6 +27,8 @@ class FakeMember(ThreadingHTTPServer):
         self.name, self.zone, self.members = name, zone, members
         self.address = f"127.0.0.1:{self.server_port}"
         self.is_shedding = self.is_full = False
+        self.standby_addresses: list[str] = []
+        self.request_count = 0
         members.append(
             {"name": name, "zone": zone, "http_address": self.address, "gateway_only": "g" in name}
         )
@@ -41,8 +43,12 @@ class FakeHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         member = self.server
         status, body = HTTPStatus.OK, member.name
-        if self.path == "/v1/discovery":
-            body = json.dumps({"name": member.name, "cell_id": "1", "ready": True, "members": member.members})
+        member.request_count += 1
+        if member.address in member.standby_addresses:
+            body = json.dumps({"name": member.name, "standby": True})
+        elif self.path == "/v1/discovery":
+            identity = {"name": member.name, "cell_id": "1", "ready": True, "members": member.members}
+            body = json.dumps(identity | {"standby_addresses": member.standby_addresses})
         elif member.is_full:
             status = HTTPStatus.TOO_MANY_REQUESTS
             body = json.dumps({"error": {"code": "overloaded", "message": "the voter is full"}})
@@ -80,6 +86,23 @@ def select_pair(members: dict[str, FakeMember], zone: str) -> list[FakeMember]:
         endpoint.close()
     by_address = {member.address: member for member in members.values()}
     return [by_address[endpoint.address] for endpoint in preferred]
+
+
+def test_failover_skips_the_standby_members(
+    members: dict[str, FakeMember], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._transport._PROMOTION_SEARCH_DELAY_SECONDS", 600)
+    voters, standbys = [members["r0"], members["r1"]], [members[f"g{index}"] for index in range(6)]
+    voters[0].members.clear()
+    for member in members.values():
+        member.standby_addresses = [standby.address for standby in standbys]
+    with lockcell.Client([member.address for member in voters + standbys]) as client:
+        client.get("/file")
+        request_count = sum(standby.request_count for standby in standbys)
+        for full, other in (voters, voters[::-1]) * 2:
+            full.is_full, other.is_full = True, False
+            assert client.get("/file").content == other.name.encode()
+    assert sum(standby.request_count for standby in standbys) == request_count
 
 
 def test_distances_are_those_of_the_go_client() -> None:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"testing"
 
@@ -211,8 +212,16 @@ func (c *Cell) Endpoints() (endpoints []string) {
 // NewClient returns a client in the cell's environment, which is aborted when the test ends.
 func (c *Cell) NewClient(endpoints ...string) *client.Client {
 	c.t.Helper()
+	return c.NewClientWithDialer(c.environment.Dial, endpoints...)
+}
+
+// NewClientWithDialer is NewClient with another client.Config.Dialer.
+func (c *Cell) NewClientWithDialer(
+	dial func(ctx context.Context, address string) (net.Conn, error), endpoints ...string,
+) *client.Client {
+	c.t.Helper()
 	ctx := clock.WithReader(celltest.NewContext(c.t), c.environment.ReadClock)
-	connected, err := client.New(ctx, client.Config{Endpoints: endpoints, Dialer: c.environment.Dial})
+	connected, err := client.New(ctx, client.Config{Endpoints: endpoints, Dialer: dial})
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Abort)
 	return connected

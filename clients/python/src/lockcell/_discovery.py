@@ -46,6 +46,11 @@ class Discovery:
         if not identity and endpoint in self.configured:
             return  # The request is denied too, with the reason.
         cell_id, previous_id = identity.get("cell_id"), self.cell_id
+        endpoint.is_standby_member = identity.get("standby", False)
+        if endpoint.is_standby_member:
+            raise ConnectionRefusedError(
+                "it is a standby member, which serves no clients until it is promoted"
+            )
         if cell_id is None:
             raise ConnectionRefusedError(
                 "the replica belongs to no cell yet; a new cell needs 'lockcell init'"
@@ -60,6 +65,9 @@ class Discovery:
                 raise ConnectionRefusedError(mismatch)
             is_replaced = self.cell_id not in (None, cell_id)
             self._lineage = self._lineage.add_identity(identity)
+        for other in self.configured:
+            is_listed = other.address in identity.get("standby_addresses", ())
+            other.is_standby_member = is_listed or (other.is_standby_member and not is_replaced)
         if is_replaced:
             for other in self._list_endpoints():
                 other.disconnect()
@@ -67,7 +75,7 @@ class Discovery:
 
     async def _check_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> None:
         """Raise if a configured endpoint belongs to another cell than that of `identity`."""
-        skipped = {answered.address}
+        skipped = {answered.address, *identity.get("standby_addresses", ())}
         if self._options.get_ssl_context and identity.get("ready"):
             # Only a holder of the cell's certificates can answer at a member's address.
             skipped |= {member.get("http_address") for member in identity["members"]}

@@ -68,6 +68,8 @@ class Endpoint:
         # The zone of the member, and whether its latest response asked the client to prefer another.
         self.zone = ""
         self.is_shedding = False
+        # A standby member serves only after its promotion.
+        self.is_standby_member = False
         # Set if the member that has answered advertises the address, which is then no load balancer.
         self._is_member_address = False
         self._dialer = Dialer(options.runtime, url.hostname, url.port)

@@ -47,6 +47,8 @@ _RETURN_DELAY_RANGE_SECONDS = (1.0, 3.0)
 # A client that makes requests or has a watch asks for the members after these mean delays.
 _FIRST_DISCOVERY_DELAY_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 20.0
+# No failover lasts this long. After it, every second attempt looks for a promoted standby member.
+_PROMOTION_SEARCH_DELAY_SECONDS = 3.0
 
 # A replica of another cell executes no request with this header, and answers with its own ID in it.
 _CELL_ID_HEADER = "lockcell-cell-id"
@@ -164,6 +166,8 @@ class Transport:
         random.shuffle(self._endpoints)
         # A replica that closed or refused a connection, and the time from which it is used again.
         self._pending_return: tuple[Endpoint, float] | None = None
+        # The time of the first failure since a replica has answered.
+        self._unserved_since: float | None = None
         self._mutex = create_mutex()
         self._shared_backoff = SharedBackoff(runtime)
         self._request_limiter = runtime.create_request_limiter()
@@ -276,10 +280,10 @@ class Transport:
                     if not (self.is_closed or _is_connection_refused(error)):
                         await self._shared_backoff.wait_for_retry(deadline)
                 except LockcellError:
-                    self._shared_backoff.reset()
+                    self._record_answer()
                     raise
                 else:
-                    self._shared_backoff.reset()
+                    self._record_answer()
                     self._maybe_start_discovery()
                     self._maybe_leave_slow_endpoint(endpoint)
                     return result
@@ -287,6 +291,10 @@ class Transport:
             self._maybe_start_discovery()  # Voters without room still list the gateway-only members.
             await self._closed.wait(min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+    def _record_answer(self) -> None:
+        self._unserved_since = None
+        self._shared_backoff.reset()
 
     def _describe_reload_problem(self, earlier_error: OSError | None) -> str:
         """Return "" unless a reload of the TLS files has failed after `earlier_error`."""
@@ -373,13 +381,24 @@ class Transport:
         """Make `endpoint` the last choice."""
         with self._mutex:
             self._endpoints = [*(other for other in self._endpoints if other is not endpoint), endpoint]
+            self._prefer_role(is_standby_member=False)
+
+    def _prefer_role(self, is_standby_member: bool) -> None:
+        self._endpoints = sorted(
+            self._endpoints, key=lambda other: other.is_standby_member != is_standby_member
+        )
 
     def report_failure(self, endpoint: Endpoint, error: Exception) -> None:
         with self._mutex:
-            is_stopped = isinstance(error, ConnectionError | ssl.SSLEOFError)
+            is_stopped = (
+                isinstance(error, ConnectionError | ssl.SSLEOFError) and not endpoint.is_standby_member
+            )
             if is_stopped and endpoint is self._endpoints[0] and not self._pending_return:
                 self._pending_return = (endpoint, read_clock() + random.uniform(*_RETURN_DELAY_RANGE_SECONDS))
             self.demote_endpoint(endpoint)
+            self._unserved_since = unserved_since = self._unserved_since or read_clock()
+            is_overdue = read_clock() - unserved_since > _PROMOTION_SEARCH_DELAY_SECONDS
+            self._prefer_role(is_standby_member=is_overdue and not endpoint.is_standby_member)
         if isinstance(error, OSError | ProtocolError):
             endpoint.close_idle_connections()
         if isinstance(error, TimeoutError):

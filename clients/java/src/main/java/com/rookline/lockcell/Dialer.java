@@ -150,6 +150,11 @@ final class Dialer {
 
   private CompletableFuture<Void> verifyCell(Endpoint answered, Identity identity) {
     String expectedId = lineage.getCellId();
+    answered.isStandbyMember = identity.standby();
+    if (identity.standby()) {
+      return CompletableFuture.failedFuture(
+          new IOException("it is a standby member, which serves no clients until it is promoted"));
+    }
     if (identity.cellId() == null) {
       return CompletableFuture.failedFuture(
           new IOException("the replica belongs to no cell yet; a new cell needs 'lockcell init'"));
@@ -180,7 +185,8 @@ final class Dialer {
     // Only a holder of the cell's certificates can answer at a member's address.
     Predicate<Endpoint> isAdvertised = other -> credentials != null && identity.ready()
         && identity.members().stream().anyMatch(member -> other.address.equals(member.httpAddress()));
-    Predicate<Endpoint> needsCheck = other -> other != answered && !isAdvertised.test(other);
+    Predicate<Endpoint> needsCheck = other -> other != answered && !isAdvertised.test(other)
+        && !identity.standbyAddresses().contains(other.address);
     return survey(directory.listConfigured(), needsCheck, (other, answer) -> {
       if (!answer.cellId().equals(identity.cellId())) {
         throw new FailedPreconditionException("the endpoints belong to different cells: " + answered.address + " to "

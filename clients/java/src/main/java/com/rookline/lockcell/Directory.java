@@ -57,7 +57,8 @@ final class Directory {
    * failure of one zone, or of all gateways, costs one dial.
    */
   Comparator<Endpoint> getRecoveryOrder() {
-    Function<Endpoint, List<Object>> getGroup = endpoint -> List.of(endpoint.zone, endpoint.isGatewayOnly);
+    Function<Endpoint, List<Object>> getGroup =
+        endpoint -> List.of(endpoint.zone, endpoint.isGatewayOnly, endpoint.isStandbyMember);
     Map<List<Object>, Long> groupFailures =
         listAll().stream().collect(Collectors.toMap(getGroup, endpoint -> endpoint.failedAt, Math::max));
     return Comparator.<Endpoint, Long>comparing(endpoint -> groupFailures.get(getGroup.apply(endpoint)))
@@ -70,6 +71,7 @@ final class Directory {
     if (!identity.ready() || identity.members().isEmpty()) {
       return;
     }
+    configured.forEach(other -> other.isStandbyMember |= identity.standbyAddresses().contains(other.address));
     Set<String> learnedNames = new HashSet<>();
     for (Identity.Member member : identity.members()) {
       Endpoint endpoint = configured.stream()

@@ -19,6 +19,8 @@ final class Endpoint {
   String name;
   String zone = "";
   boolean isGatewayOnly;
+  /** The member serves only after its promotion. */
+  boolean isStandbyMember;
   boolean isPrimary;
   /** The member is much slower than its peers, and has asked this client to leave. */
   boolean isShedding;

@@ -4,9 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The body of /v1/discovery. {@code cellId} is null on a replica that belongs to no cell yet. */
+/** The body of /v1/discovery. {@code cellId} is null on a standby member and on a replica without a cell. */
 record Identity(
-    String name, String cellId, List<String> aliasIds, List<String> ancestorIds, boolean ready, List<Member> members) {
+    String name, String cellId, List<String> aliasIds, List<String> ancestorIds, boolean ready, List<Member> members,
+    boolean standby, List<String> standbyAddresses) {
 
   /** A member of the cell. {@code httpAddress} and {@code zone} may be null. */
   record Member(String name, String httpAddress, boolean gatewayOnly, String zone) {}
@@ -15,6 +16,7 @@ record Identity(
     aliasIds = Objects.requireNonNullElse(aliasIds, List.of());
     ancestorIds = Objects.requireNonNullElse(ancestorIds, List.of());
     members = Objects.requireNonNullElse(members, List.of());
+    standbyAddresses = Objects.requireNonNullElse(standbyAddresses, List.of());
   }
 
   /** Returns the cell ID and its aliases. */

@@ -18,6 +18,8 @@ final class Pool {
   private static final long UNCONNECTED_MAINTENANCE_INTERVAL = 10 * Clock.MILLISECOND;
   private static final long DISCOVERY_INTERVAL = 20 * Clock.SECOND;
   private static final long SERVED_DIAL_INTERVAL = 2 * Clock.SECOND;
+  /** No failover lasts this long. After it, the dials also look for a promoted standby member. */
+  private static final long PROMOTION_SEARCH_DELAY = 3 * Clock.SECOND;
   /** A standby connection takes over only if it has received data within this interval. */
   private static final long MAX_STANDBY_SILENCE = Connection.LATE_INTERVAL + Connection.SILENCE_TIMEOUT;
 
@@ -48,6 +50,7 @@ final class Pool {
   private long unconnectedDialAt;
   private long unservedDialAt;
   private long servedDialAt;
+  private long servedAt = Clock.now();
   private String lastDialError = "no dial has ended";
 
   Pool(Loop loop, Directory directory, Lineage lineage, Dialer dialer, Listener listener) {
@@ -170,12 +173,16 @@ final class Pool {
 
   private void maybeDial(long now) {
     boolean isServed = isServed(now);
+    servedAt = isServed ? now : servedAt;
     long dialAt = current == null ? unconnectedDialAt : isServed ? servedDialAt : unservedDialAt;
     if (isDialing || now < dialAt || connections.size() > KEPT_CONNECTION_COUNT) {
       return;
     }
+    boolean usesStandbyMembers = now - servedAt > PROMOTION_SEARCH_DELAY
+        || directory.listAll().stream().allMatch(endpoint -> endpoint.isStandbyMember);
     // A second connection to a silent endpoint can succeed, because a proxy may pass it to another replica.
     List<Endpoint> candidates = directory.listAll().stream()
+        .filter(endpoint -> usesStandbyMembers || !endpoint.isStandbyMember)
         .filter(endpoint -> !isServed || endpoint.retryAt <= now)
         .filter(endpoint -> connections.stream()
             .noneMatch(open -> open.endpoint == endpoint && open.isUsable() && (isServed || !open.isSilent(now))))
@@ -223,6 +230,7 @@ final class Pool {
     if (previousCellId != null && !previousCellId.equals(lineage.getCellId())) {
       List.copyOf(connections).forEach(other -> other.close(new IOException("a restored cell has replaced the cell")));
       directory.retainLearned(Set.of());
+      directory.listConfigured().forEach(other -> other.isStandbyMember = false);
       listener.handleCellReplacement();
     }
     directory.listAll().forEach(other -> other.rejection = null);

@@ -38,11 +38,11 @@ final class ParsingTest {
 
   @Test
   void clientNeverReturnsToAnEarlierCell() {
-    Identity original = new Identity("r1", "a", List.of("alias"), null, true, null);
-    Identity restored = new Identity("r1", "b", null, List.of("alias"), true, null);
+    Identity original = new Identity("r1", "a", List.of("alias"), null, true, null, false, null);
+    Identity restored = new Identity("r1", "b", null, List.of("alias"), true, null, false, null);
     Lineage lineage = new Lineage();
     lineage.adopt(original);
-    assertFalse(lineage.isSucceededBy(new Identity("r1", "copy", null, null, true, null)));
+    assertFalse(lineage.isSucceededBy(new Identity("r1", "copy", null, null, true, null, false, null)));
     assertTrue(lineage.isSucceededBy(restored));
     lineage.adopt(restored);
     assertFalse(lineage.isSucceededBy(original));

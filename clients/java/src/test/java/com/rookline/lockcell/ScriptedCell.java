@@ -43,6 +43,8 @@ final class ScriptedCell implements AutoCloseable {
     final boolean isGateway;
     volatile boolean isSilent;
     volatile boolean isShedding;
+    volatile boolean isStandby;
+    final AtomicInteger dialCount = new AtomicInteger();
     volatile String cellId = "00000000000000aa";
     private String address;
 
@@ -100,6 +102,7 @@ final class ScriptedCell implements AutoCloseable {
 
   private void accept(Member member, Channel connection) {
     dialCount.incrementAndGet();
+    member.dialCount.incrementAndGet();
     openConnectionCount.incrementAndGet();
     connection.closeFuture().addListener(closed -> openConnectionCount.decrementAndGet());
     connection.pipeline().addLast(Http2FrameCodecBuilder.forServer().build(),
@@ -125,9 +128,14 @@ final class ScriptedCell implements AutoCloseable {
   private Reply findReply(Member member, Http2Headers headers) {
     String target = headers.path().toString();
     if (target.equals("/v1/discovery")) {
-      List<Identity.Member> listed = members.stream()
+      if (member.isStandby) {
+        return new Reply(200, "{\"name\": \"standby\", \"standby\": true}");
+      }
+      List<String> standbys = members.stream().filter(each -> each.isStandby).map(each -> each.address).toList();
+      List<Identity.Member> listed = members.stream().filter(each -> !each.isStandby)
           .map(each -> new Identity.Member(each.name, each.address, each.isGateway, each.zone)).toList();
-      return new Reply(200, Encoding.JSON.toJson(new Identity(member.name, member.cellId, null, null, true, listed)));
+      return new Reply(200,
+          Encoding.JSON.toJson(new Identity(member.name, member.cellId, null, null, true, listed, false, standbys)));
     }
     if (target.startsWith("/v1/sessions")) {
       return new Reply(200, "{\"session_id\": \"7\", \"valid_for_ms\": 600000}");

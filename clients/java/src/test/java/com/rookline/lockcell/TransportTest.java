@@ -120,6 +120,19 @@ final class TransportTest {
   }
 
   @Test
+  void servedClientDialsNoStandbyMember() throws Exception {
+    cell.addVoters(1);
+    ScriptedCell.Member standby = cell.addMember("", false);
+    standby.isStandby = true;
+    try (Client client = cell.configureClient().build()) {
+      findServingMember(client);
+      int dialCount = standby.dialCount.get();
+      Thread.sleep(4000); // The client looks for a second connection within 3 s.
+      assertEquals(dialCount, standby.dialCount.get());
+    }
+  }
+
+  @Test
   void errorSaysWhetherAMutationMayHaveTakenEffect() throws Exception {
     cell.addVoters(1);
     ScriptedCell.Reply denial = new ScriptedCell.Reply(403, "{\"code\": \"permission_denied\", \"message\": \"no\"}");
