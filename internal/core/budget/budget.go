@@ -17,6 +17,8 @@ const (
 	baseSampleBytes = 2 * minBytes
 	// queueDelay is how long the data in the pipeline may delay later data.
 	queueDelay = 20 * time.Millisecond
+	// Each base sample raises the least latency by up to 1/leastLatencyDivisor, so that it follows a longer route.
+	leastLatencyDivisor = 64
 	// A late pipeline still takes sustainedShare of its recent peak rate, for latencies up to maxSustainedLatency. If
 	// its own queue causes the latency, that share drains the queue. Otherwise less data would only build a backlog.
 	sustainedShare      = 0.9
@@ -34,8 +36,8 @@ type Budget struct {
 	reservations []reservation
 	// wasLate says that the latest completion exceeded the target latency.
 	wasLate bool
-	// latestLatency is that of the latest completion.
-	latestLatency time.Duration
+	// latestLatency is that of the latest completion. leastLatency rises only slowly, and only with base samples.
+	latestLatency, leastLatency time.Duration
 	// backlogSince is 0 unless every reservation since then has had a backlog.
 	backlogSince time.Duration
 	rates        rateMeter
@@ -78,6 +80,12 @@ func (b *Budget) GetLimitBytes() int { return b.limitBytes }
 // GetCapacityBytes returns what the pipeline completes in duration at the current limit.
 func (b *Budget) GetCapacityBytes(duration time.Duration) int {
 	return int(time.Duration(b.limitBytes) * duration / b.getTargetLatency())
+}
+
+// GetQueuelessBytes returns what the pipeline holds at its recent peak rate if no data waits in it. That is twice the
+// product of the rate and the least latency, so a rate that this value limits can still grow.
+func (b *Budget) GetQueuelessBytes() int {
+	return int(2 * float64(b.rates.getPeakBytesPerSecond()) * b.leastLatency.Seconds())
 }
 
 // getTargetLatency allows twice the base latency, because data can just miss a sync or a batch.
@@ -130,6 +138,10 @@ func (b *Budget) CompleteOldest(now time.Duration) {
 	if oldest.isBaseSample || b.baseLatency == 0 {
 		b.baseLatency = timing.SmoothEstimate(cmp.Or(b.baseLatency, latency), latency)
 	}
+	if oldest.isBaseSample {
+		b.leastLatency += b.leastLatency / leastLatencyDivisor
+	}
+	b.leastLatency = min(cmp.Or(b.leastLatency, latency), latency)
 	b.wasLate = latency > b.getTargetLatency()
 	// The bytes that have completed during the latency give the rate of the pipeline.
 	rate := float64(b.completedBytes-oldest.completedBytes) / latency.Seconds()

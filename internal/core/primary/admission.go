@@ -36,6 +36,7 @@ type admission struct {
 	budget budget.Budget
 	// isTreeLate holds back the large writes, because credit always allows each gateway one.
 	isTreeLate bool
+	backlogs   applyBacklogs
 	// entries are those that no voter has applied, in order. Each has a reservation in budget.
 	entries []admittedEntry
 	// waitingCountByNonce has the number of queued batches without priority, for each gateway that has any.
@@ -79,6 +80,7 @@ type admittedEntry struct {
 func newAdmission(estimate budget.Estimate) admission {
 	return admission{
 		budget: budget.New(estimate), waitingCountByNonce: map[uint64]int{}, receivedByLane: map[laneKey]tokenRange{},
+		backlogs: applyBacklogs{positionByID: map[uint64]applyPosition{}},
 	}
 }
 
@@ -134,19 +136,19 @@ func (a *admission) sumQueuedBytes() int {
 	return a.queues[classPriority].queuedBytes + a.queues[classSmall].queuedBytes + a.queues[classLarge].queuedBytes
 }
 
-// getRoomBytes gives small and large writes the budget each, so that neither starves the other. One large write can
-// exceed it, and the small ones may then use as much.
+// getRoomBytes gives small and large writes a limit each, so that neither starves the other. One large write can
+// exceed the budget, and the small ones may then use as much.
 func (a *admission) getRoomBytes(now time.Duration, class int) int {
-	limitBytes := a.budget.GetLimitBytes()
 	switch {
 	case class == classPriority:
 		return maxEntryBytes
-	case a.budget.IsBlocked(now), class == classLarge && a.isTreeLate:
+	case len(a.queues[class].batches) == 0, a.budget.IsBlocked(now):
 		return 0
 	case class == classSmall:
-		limitBytes = max(limitBytes, a.queues[classLarge].admittedBytes)
+		return max(a.budget.GetLimitBytes(), a.queues[classLarge].admittedBytes) - a.queues[class].admittedBytes
+	default:
+		return a.getLargeLimitBytes() - a.queues[class].admittedBytes
 	}
-	return limitBytes - a.queues[class].admittedBytes
 }
 
 // selectBatches returns the batches of the next entry. Large writes get an entry of their own, which follows that of
@@ -181,6 +183,9 @@ func (a *admission) recordProposal(now time.Duration, index uint64, selected sel
 	hasBacklog := len(a.waitingCountByNonce) > 0
 	a.budget.Reserve(now, selected[classSmall].sizeBytes+selected[classLarge].sizeBytes, hasBacklog)
 	a.entries = append(a.entries, admittedEntry{index, selected})
+	if sizeBytes := selected[classLarge].sizeBytes; sizeBytes > 0 {
+		a.backlogs.entries = append(a.backlogs.entries, largeEntry{index, sizeBytes, now})
+	}
 }
 
 // recordProgress returns the budget of the entries up to appliedIndex.
@@ -193,6 +198,7 @@ func (a *admission) recordProgress(now time.Duration, appliedIndex uint64) {
 		}
 	}
 	a.entries = slices.Delete(a.entries, 0, count)
+	a.backlogs.expireEntries(now)
 }
 
 // getFastestAppliedIndex does not depend on any one applier, so the budget stalls only if no request can be answered.

@@ -81,3 +81,48 @@ func TestBatchThatWasLostBetweenTwoOthersIsAccepted(t *testing.T) {
 	}
 	require.Equal(t, 3, a.sumQueuedBytes())
 }
+
+// newBackloggedAdmission returns an admission with the largest budget, in which 100 files of the maximum size wait.
+func newBackloggedAdmission() admission {
+	a := newAdmission(budget.Estimate{})
+	for token := range uint64(100) {
+		commands := &peerwire.CommandRange{GatewayNonce: 1, IsLarge: true, PreviousToken: token, LastToken: token + 1}
+		a.enqueue(make([]byte, minLargeWindowBytes), commands)
+	}
+	return a
+}
+
+func TestLargeWritesFillOnlyTheProductOfRateAndLatency(t *testing.T) {
+	const bytesPerSecond = 8 * minLargeWindowBytes * 10
+	for latency, expectedCount := range map[time.Duration]int{time.Millisecond: 1, 25 * time.Millisecond: 4} {
+		a := newBackloggedAdmission()
+		a.budget = budget.New(budget.Estimate{BytesPerSecond: bytesPerSecond})
+		require.Equal(t, [...]int{0, 0, 1}, a.proposeNext(0, 1))
+		a.recordProgress(latency, 1)
+		require.Equal(t, [...]int{0, 0, expectedCount}, a.proposeNext(latency, 2))
+		require.Equal(t, [...]int{0, 0, 0}, a.proposeNext(latency, 3))
+	}
+}
+
+func TestLargeWritesWaitForASlowApplierButNotForAStalledOrDistantOne(t *testing.T) {
+	const slowID, distantID = 2, 3
+	a, now, index := newBackloggedAdmission(), time.Duration(0), uint64(0)
+	a.backlogs.positionByID[distantID] = applyPosition{}
+	commitLargeWrite := func(slowAppliedIndex uint64) (isAdmitted bool) {
+		now += time.Millisecond
+		a.recordProgress(now, index)
+		a.backlogs.positionByID[slowID] = applyPosition{appliedIndex: slowAppliedIndex, commitIndex: index}
+		index++
+		return a.proposeNext(now, index)[classLarge] > 0
+	}
+	for range unappliedWindowCount {
+		require.True(t, commitLargeWrite(0))
+	}
+	require.False(t, commitLargeWrite(0))
+	require.True(t, commitLargeWrite(1))
+	require.False(t, commitLargeWrite(1))
+	now += largeEntryRetention
+	for range 2 * unappliedWindowCount {
+		require.True(t, commitLargeWrite(1))
+	}
+}

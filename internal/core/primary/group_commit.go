@@ -47,6 +47,7 @@ func (p *Proposer) awaitsCommit() bool {
 func (p *Proposer) Propose(isWithheld bool) {
 	term := p.term
 	p.updateCredit()
+	term.admission.backlogs.positionByID[ownPositionID] = applyPosition{p.position.Index, p.node.CommitIndex()}
 	term.admission.recordProgress(p.now, p.getFastestAppliedIndex())
 	majorityIndex := p.node.GetMajorityValue(p.getAppliedIndex)
 	term.pacer.recordProgress(p.now, p.node.CommitIndex(), p.position.Index, majorityIndex)

@@ -120,6 +120,7 @@ func (p *Proposer) RecordHeartbeatReply(name string, raftID uint64, reply *peerw
 	p.diskPressure.recordReport(raftID, reply.DiskPressure, p.node.IsLogCurrent(raftID), p.now)
 	p.diskPressure.reportedHistoryBytes[raftID] = reply.MaxFileHistoryBytes
 	p.term.pacer.appliedIndexByID[raftID] = reply.AppliedIndex
+	p.term.admission.backlogs.positionByID[raftID] = applyPosition{reply.AppliedIndex, reply.CommitIndex}
 	p.term.upgrade.supportedByName[name] = formatReport{reply.SupportedStateFormat, p.now}
 	p.recordLoad(raftID, memberLoad{connectionCount: reply.ConnectionCount, gateways: logstream.Load{
 		ConnectionCount: reply.GatewayConnectionCount, LateConnectionCount: reply.LateConnectionCount,
@@ -141,7 +142,7 @@ func (p *Proposer) CompleteMessage(message *peerwire.PeerMessage) {
 	case reply != nil:
 		reply.AppliedIndex, reply.DiskPressure = p.position.Index, p.diskPressure.own
 		reply.MaxFileHistoryBytes = p.diskPressure.ownHistoryBytes
-		reply.SupportedStateFormat = state.FormatVersion
+		reply.CommitIndex, reply.SupportedStateFormat = p.node.CommitIndex(), state.FormatVersion
 		reply.BackloggedGatewayCount = p.childLoad.BackloggedGatewayCount
 		reply.GatewayConnectionCount = p.childLoad.ConnectionCount
 		reply.LateConnectionCount = p.childLoad.LateConnectionCount

@@ -2131,6 +2131,8 @@ type HeartbeatReply struct {
 	// The longest recent gap between heartbeats that the sender has seen.
 	PeakGapNs    int64  `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The sender's own commit index. The entries between the two indexes wait for its applier.
+	CommitIndex uint64 `protobuf:"varint,93,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The sender's stored state is damaged.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The newest state format that the sender supports. 0 stands for 3.
@@ -2259,6 +2261,13 @@ func (x *HeartbeatReply) GetPeakGapNs() int64 {
 func (x *HeartbeatReply) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -4134,7 +4143,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xd3\x06\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xf6\x06\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -4148,7 +4157,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"latency_ns\x18{ \x01(\x03R\tlatencyNs\x12\x1e\n" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12#\n" +
-	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
+	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fcommit_index\x18] \x01(\x04R\vcommitIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
 	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x124\n" +
