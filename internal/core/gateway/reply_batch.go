@@ -6,8 +6,14 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 )
 
-// notificationHold is below the 40 ms after which the kernel acknowledges a request in a packet of its own.
-const notificationHold = 30 * time.Millisecond
+const (
+	// MinAcknowledgementDelay is the least time after which the kernel acknowledges a request in a packet of its own.
+	MinAcknowledgementDelay = 40 * time.Millisecond
+	// MaxAcknowledgementDelay adds the granularity of the kernel's timers.
+	MaxAcknowledgementDelay = 50 * time.Millisecond
+	// notificationHold lets a notification replace that acknowledgement.
+	notificationHold = 30 * time.Millisecond
+)
 
 // ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client
 // costs about one packet. The kernel acknowledges that packet after 40 ms at the latest, so a reply that can replace this

@@ -37,6 +37,7 @@ type connection struct {
 	stalledBytes, stalledSweepCount int
 	// idleDuration is counted in sweeps, so that a pause of this process does not count.
 	lastFrameAt, idleDuration       time.Duration
+	flushedAt                       time.Duration
 	batch                           gateway.ReplyBatch
 	isUnflushed, isProbed, isClosed bool
 }
@@ -68,6 +69,9 @@ func (c *connection) readSocket() error {
 // recordInput notes that the client is active and has sent sizeBytes.
 func (c *connection) recordInput(sizeBytes int) {
 	l := c.loop
+	if c.lastFrameAt != l.now {
+		l.recentInputs = append(l.recentInputs, inputRecord{c, l.now})
+	}
 	c.lastFrameAt, c.idleDuration = l.now, 0
 	c.stalledBytes -= sizeBytes
 }
@@ -140,6 +144,7 @@ func (c *connection) maybeFlush() (isFlushed bool) {
 		c.batch.RecordWrite()
 		c.socket.Flush()
 		c.socket.DelayAcknowledgements()
+		c.flushedAt = l.now
 		c.updateMemory()
 		l.maybeStartProbe(c)
 	}

@@ -45,6 +45,7 @@ type socketLoop struct {
 	reads        []*gateway.Call
 	unflushed    []*connection
 	probes       []probe
+	recentInputs []inputRecord
 
 	now                          time.Duration
 	nextSweepAt, nextProbeAt     time.Duration
@@ -63,6 +64,7 @@ func (l *socketLoop) runRound() (needsGatewayRound bool) {
 	l.takeOutputs()
 	l.executeReads()
 	l.checkProbes()
+	l.restoreDelayedAcknowledgements()
 	l.unflushed = slices.DeleteFunc(l.unflushed, (*connection).maybeFlush)
 	l.limitMemory()
 	l.maybeSweep()

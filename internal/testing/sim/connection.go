@@ -63,6 +63,15 @@ func (c *connection) submit(frame []byte, op *operation) {
 		s.schedule(&c.process.tasks, 0, c.flush)
 	}
 	c.process.postToGateway(func(g *gateway.Gateway) { g.Submit(call) })
+	if c.requests != nil && c.requests.isLimited() {
+		s.schedule(&c.process.tasks, gateway.MinAcknowledgementDelay, c.restoreDelayedAcknowledgements)
+	}
+}
+
+// restoreDelayedAcknowledgements takes effect at the next poll of the clients, as in the server.
+func (c *connection) restoreDelayedAcknowledgements() {
+	restore := node.Func(func(*node.Node) { c.requests.isInteractive = true })
+	c.process.clientInbox = append(c.process.clientInbox, restore)
 }
 
 // submit executes the request of an operation as the HTTP API does.
