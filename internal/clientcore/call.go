@@ -194,6 +194,9 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 			_, hasCopy := c.copies[call.Request.Tag]
 			// Of several stalled connections only the active one is worth a copy, and only it has a queue for credit.
 			if !hasCopy && ((c == p.active && c.getRank(now) <= rankStalled) || (c.getRank(now) < rankStalled && p.hasCredit(c, call))) {
+				if hedgeTime := p.getWriteHedgeTime(call, c, now); now < hedgeTime {
+					return nil, hedgeTime
+				}
 				return c, 0
 			}
 		}
@@ -212,13 +215,18 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
 		return now
 	}
+	c.recordUnansweredWrite(call)
+	if c.isInWriteBacklog(call, now) && !p.config.DisableProbes {
+		c.lateness = max(c.lateness, p.computeLateness(call.sentAt, now))
+		return p.watchBackloggedWrite(call, now)
+	}
 	if c != p.active && c.status.GetShedding() && !call.Request.IsLargeWrite() {
 		return call.sentAt + p.roundTrip.getBound() // The gateway says that only it is slow.
 	}
 	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
-	if now >= stallTime && now >= c.stalledUntil && c.isQueuedForLog(call) && !p.config.DisableProbes {
-		return p.watchQueuedWrite(c, now)
+	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {
+		return p.probeWhenQuiet(c, p.getStallDelay(c), now)
 	}
 	if now >= stallTime {
 		if now >= c.stalledUntil {
@@ -241,29 +249,8 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	return stallTime
 }
 
-// isQueuedForLog reports whether call, if it is late at c, probably waits for its turn in the log, which a second copy
-// would use too.
-func (c *connection) isQueuedForLog(call *Call) bool {
-	operation := call.Request.Describe()
-	isGeneralWrite := operation.Class == wire.ClassMutation && operation.Lane == wire.LaneGeneral
-	return call.Request.IsLargeWrite() || (isGeneralWrite && c.credit.GetHasWriteBacklog())
-}
-
-// watchQueuedWrite probes c while a call with isQueuedForLog is late there, and returns when to check again. Only
-// another call, or the end of the backlog, shows that the gateway has stalled.
-func (p *Pool) watchQueuedWrite(c *connection, now time.Duration) time.Duration {
-	delay := p.getStallDelay(c)
-	if now < c.receivedAt+delay {
-		return c.receivedAt + delay
-	}
-	if c.probeDeadline == 0 {
-		p.sendProbe(c, now)
-	}
-	return now + delay
-}
-
 func (p *Pool) getCallStallDelay(call *Call) time.Duration {
-	switch delay, interval := p.getStallDelay(call.connection), call.connection.getSendInterval(); {
+	switch delay, interval := p.getStallDelay(call.connection), call.connection.getOverloadDelay(); {
 	case !p.isLatestRenewal(call):
 		return delay
 	case interval == 0:
@@ -310,6 +297,7 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	sent.lane, sent.costBytes = call.Request.ComputeCost()
 	p.sendFrame(target, call.Request)
 	target.heldBytes[sent.lane] += sent.costBytes
+	target.recordWriteSend(call, now)
 	call.connection = target
 	call.copies.RecordSend()
 	flushTime := target.getFlushTime()
@@ -345,6 +333,7 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	if lateness < source.lateness || !call.Request.GetRenewSessions().GetDeferrable() {
 		source.lateness = lateness
 	}
+	source.recordWriteReply(sent, now)
 	source.lateReplyLatency = 0
 	if now-sent.sentAt > p.roundTrip.getBound() && !call.Request.GetRenewSessions().GetDeferrable() {
 		source.lateReplyLatency = min(now-sent.sentAt, maxProbeDelay)

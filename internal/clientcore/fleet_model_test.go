@@ -181,9 +181,9 @@ type modelGateway struct {
 	dropsPackets bool
 	// refusal, if set, is the answer to every read.
 	refusal *wire.Error
-	// extraDelay is added to every request but Ping.
-	extraDelay              time.Duration
-	link, handshakes, reads fifoServer
+	// extraDelay is added to every request but Ping, and generalDelay to those of the general lane.
+	extraDelay, generalDelay time.Duration
+	link, handshakes, reads  fifoServer
 }
 
 func (g *modelGateway) setStatus(status *wire.GatewayStatus) {
@@ -304,7 +304,7 @@ func (c *modelConnection) receivePacket(requests []*wire.Request) {
 		case g.reads.busyUntil-f.now > maxReadQueueDelay:
 			response.Error = &wire.Error{Code: wire.Code_OVERLOADED}
 		default:
-			delay += g.reads.enqueueItem(f.now)
+			delay += g.generalDelay + g.reads.enqueueItem(f.now)
 		}
 		f.schedule(delay, func() {
 			c.heldBytes[lane] -= costBytes

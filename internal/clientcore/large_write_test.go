@@ -43,15 +43,12 @@ func TestSmallWriteIsHedgedOnlyAfterTheWriteBacklogOfItsGateway(t *testing.T) {
 	f, c, active := newSingleClient()
 	active.extraDelay = time.Minute
 	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true}
-	write := c.startCall(&wire.Request{
-		Id:        &wire.RequestId{SessionId: 1, Number: 1},
-		Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{}},
-	})
+	write := c.startCall(newWrite())
 	f.runFor(3 * stallFactor * minProbeDelay)
 	require.Equal(t, 1, write.copies.InFlightCount())
 	require.Nil(t, write.Response)
 
 	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20}
-	f.runFor(3 * stallFactor * minProbeDelay)
+	f.runFor(keepaliveInterval)
 	require.NotNil(t, write.Response)
 }

@@ -20,6 +20,9 @@ const (
 const (
 	maxQueueingDelay = 400 * time.Millisecond
 	minWindowBytes   = 32 * wire.RequestOverheadBytes
+	// In a write backlog, the calls that have waited for credit leave once refillBytes or the whole window are free.
+	// They then share a packet, and so do their replies.
+	refillBytes = 16 * wire.RequestOverheadBytes
 	// smallWriteBytes is the part of a window that reads leave free, so that a small write waits for none of them.
 	smallWriteBytes = wire.RequestOverheadBytes + 1<<10
 )
@@ -89,13 +92,7 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 	if p.active == nil || p.active.isDormant {
 		return false
 	}
-	// The other general queue must wait even if its call is cheaper, or it could starve this one.
-	general := wire.LaneGeneral
-	if len(p.queues[refusedQueue]) > 0 && p.budget.retryCount > 0 {
-		general = refusedQueue
-	} else if len(p.queues[readQueue]) > 0 && (p.isReadNext || len(p.queues[general]) == 0) {
-		general = readQueue
-	}
+	general := p.selectGeneralQueue(now)
 	for _, index := range [...]wire.Lane{wire.LaneRenewals, wire.LaneReleases, wire.LaneNone, general} {
 		if queue := p.queues[index]; len(queue) > 0 && p.hasCredit(p.active, queue[0]) {
 			switch index {
@@ -104,11 +101,28 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 			case general:
 				p.isReadNext = general != readQueue
 			}
+			p.active.isWindowFull = p.active.isWindowFull && index != general
 			p.planCall(queue[0], now)
 			return true
 		}
 	}
+	p.active.isWindowFull = len(p.queues[wire.LaneGeneral]) > 0
 	return false
+}
+
+// selectGeneralQueue returns the queue whose turn it is. The others must wait even if their calls are cheaper, or they
+// could starve it.
+func (p *Pool) selectGeneralQueue(now time.Duration) wire.Lane {
+	index := wire.LaneGeneral
+	if len(p.queues[refusedQueue]) > 0 && p.budget.retryCount > 0 {
+		index = refusedQueue
+	} else if len(p.queues[index]) == 0 || p.isReadNext && len(p.queues[readQueue]) > 0 {
+		return readQueue
+	}
+	if p.active.holdsWrite(p.queues[index][0], now) {
+		return readQueue
+	}
+	return index
 }
 
 // hasCredit reports whether a copy of call may be sent on c.
@@ -120,7 +134,10 @@ func (p *Pool) hasCredit(c *connection, call *Call) bool {
 	if lane == wire.LaneGeneral && c.heldBytes[lane] > 0 && p.sumGeneralBytes()+costBytes > p.windowBytes {
 		return false
 	}
-	return (c.credit.Allows(lane, c.heldBytes[lane], costBytes) || defect.IsEnabled(defect.IgnoreCredit))
+	if c.isWindowFull && c.hasWriteBacklog() && isGeneralWrite(call) {
+		costBytes = max(costBytes, refillBytes)
+	}
+	return c.credit.Allows(lane, c.heldBytes[lane], costBytes) || defect.IsEnabled(defect.IgnoreCredit)
 }
 
 func (p *Pool) sumGeneralBytes() (heldBytes int) {

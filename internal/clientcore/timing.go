@@ -58,17 +58,17 @@ func (p *Pool) computeLateness(sentAt, now time.Duration) time.Duration {
 // getProbeDelay returns how long c may be quiet after a request before it is probed. A reply that is no later
 // than the previous one causes no probe, and thus no hedge.
 func (p *Pool) getProbeDelay(c *connection) time.Duration {
-	return max(p.roundTrip.getTail(), 2*c.lateReplyLatency) + c.getSendInterval()/4
+	return max(p.roundTrip.getTail(), 2*c.lateReplyLatency) + c.getOverloadDelay()/4
 }
 
 // getProbeTimeout returns how long a probe of c may take. Unlike a call, it does not involve the primary.
 func (p *Pool) getProbeTimeout(c *connection) time.Duration {
-	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay, p.roundTrip.tail) + c.getSendInterval()/4
+	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay, p.roundTrip.tail) + c.getOverloadDelay()/4
 }
 
 // getStallDelay returns how long a call waits for c while its gateway answers probes.
 func (p *Pool) getStallDelay(c *connection) time.Duration {
-	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + c.getSendInterval()
+	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + c.getOverloadDelay()
 }
 
 // retryBudget bounds further copies by the completed calls: debt the hedges, and retryCount the retries after OVERLOADED.

@@ -33,6 +33,10 @@ const (
 	// is half of the time after which a client can hedge it. A gateway that completes nothing thus reports none.
 	writeBacklogLatency  = 150 * time.Millisecond
 	writeBacklogDuration = time.Second
+	// The windows shrink while writes take over maxBacklogLatency, so that they wait in their clients and none is
+	// refused. minBacklogWindowBytes still lets two or three of them share a packet.
+	maxBacklogLatency     = time.Second
+	minBacklogWindowBytes = 4 * wire.RequestOverheadBytes
 )
 
 // budget is a wire.Lane, or one of these.
@@ -72,7 +76,8 @@ type admission struct {
 	// credit is immutable. The clients of a principal whose requests all fit in lightCredit's window get that instead, so
 	// that the connections of another principal do not shrink their windows.
 	credit, lightCredit *wire.Credit
-	writeBacklogUntil   time.Duration
+	// writeLatency is that of the latest write that has extended writeBacklogUntil.
+	writeBacklogUntil, writeLatency time.Duration
 }
 
 func newAdmission(limits Limits) admission {
@@ -132,16 +137,27 @@ func (a *admission) charge(owner *account, kind budget, amount int) {
 func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
 	code := response.GetError().GetCode()
 	hasResult := !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN
-	if hasResult && call.lane == wire.LaneGeneral && g.now-call.admittedAt >= writeBacklogLatency {
-		g.writeBacklogUntil = g.now + writeBacklogDuration
+	isLate := g.now-call.admittedAt >= writeBacklogLatency
+	if hasResult && isLate && call.lane == wire.LaneGeneral && !call.routed.Request.IsLargeWrite() {
+		g.writeBacklogUntil, g.writeLatency = g.now+writeBacklogDuration, g.now-call.admittedAt
 	}
+}
+
+// getTargetBacklogBytes bounds the backlog by its memory and, in a write backlog, by its duration.
+func (g *Gateway) getTargetBacklogBytes() int {
+	targetBytes := g.limit[wire.LaneGeneral] / backlogDivisor
+	if g.now >= g.writeBacklogUntil {
+		return targetBytes
+	}
+	timelyBytes := int(time.Duration(g.total[wire.LaneGeneral]) * maxBacklogLatency / g.writeLatency)
+	return min(targetBytes, max(timelyBytes, g.activeCount*minBacklogWindowBytes))
 }
 
 func (g *Gateway) updateCredit(isNewPeriod bool) {
 	roundDown := func(sizeBytes int) uint32 { return 1 << bits.Len(uint(max(sizeBytes, 0)/2)) }
 	computeWindow := func(freeBytes int) uint32 { return roundDown((freeBytes - 1) / windowDivisor) }
 	windowBytes := g.credit.GetWindowBytes()
-	switch backlogBytes, targetBytes := g.total[wire.LaneGeneral], g.limit[wire.LaneGeneral]/backlogDivisor; {
+	switch backlogBytes, targetBytes := g.total[wire.LaneGeneral], g.getTargetBacklogBytes(); {
 	case backlogBytes == 0:
 		windowBytes = math.MaxUint32
 	case backlogBytes > targetBytes && isNewPeriod:
@@ -192,9 +208,12 @@ func (g *Gateway) hasOutdatedCredit(c *Client) bool {
 	return c.isConnected && c.sentCredit != g.getCredit(c)
 }
 
-// maybePushCredit sends a changed credit that no response of this round carries.
+// maybePushCredit sends a smaller window at once. Any other change waits for the next response.
 func (g *Gateway) maybePushCredit(c *Client) {
-	if g.hasOutdatedCredit(c) {
+	credit := g.getCredit(c)
+	isSmaller := credit.WindowBytes < c.sentCredit.GetWindowBytes() ||
+		credit.ReservedWindowBytes < c.sentCredit.GetReservedWindowBytes()
+	if c.isConnected && isSmaller {
 		g.sendStatus(Origin{Client: c})
 	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	mutationShareBytes = 256 * wire.RequestOverheadBytes
 	readShareBytes     = 512 * wire.RequestOverheadBytes
+	// The calls of one turn start together, so their replies share a packet.
+	turnBytes = 8 * wire.RequestOverheadBytes
 	// The windows grow in proportion if even the fastest request took longer than shareLatency, as over a long link.
 	shareLatency      = 5 * time.Millisecond
 	shareQueueTimeout = router.CallTimeout / 2
@@ -59,18 +61,22 @@ func (s *share) pushWaiting(call *Call) {
 	s.waitingBytes += call.costBytes
 }
 
-func (s *share) popWaiting() *Call {
+// takeTurn returns the next account's oldest calls, up to turnBytes and at least one.
+func (s *share) takeTurn() (taken []*Call) {
 	owner := s.turns.pop()
 	calls := s.waitingByAccount[owner]
-	call := calls.pop()
+	for takenBytes := 0; len(calls) > 0 && (takenBytes == 0 || takenBytes+calls[0].costBytes <= turnBytes); {
+		takenBytes += calls[0].costBytes
+		s.waitingBytes -= calls[0].costBytes
+		taken = append(taken, calls.pop())
+	}
 	if len(calls) == 0 {
 		delete(s.waitingByAccount, owner)
 	} else {
 		s.waitingByAccount[owner] = calls
 		s.turns.push(owner)
 	}
-	s.waitingBytes -= call.costBytes
-	return call
+	return taken
 }
 
 type principalLoad struct{ mutations, reads share }
@@ -175,11 +181,12 @@ func (g *Gateway) releaseShare(call *Call, hasSucceeded bool) {
 func (g *Gateway) startWaitingCalls() {
 	for _, s := range g.shares.backlogged {
 		for len(s.turns) > 0 && (!s.isFull() || !g.limitsPrincipals()) {
-			call := s.popWaiting()
-			if g.now >= call.shareDeadline {
-				g.finishRouted(call, &wire.Response{Error: shareTimeoutError})
-			} else {
-				g.startInShare(call, s)
+			for _, call := range s.takeTurn() {
+				if g.now >= call.shareDeadline {
+					g.finishRouted(call, &wire.Response{Error: shareTimeoutError})
+				} else {
+					g.startInShare(call, s)
+				}
 			}
 		}
 	}

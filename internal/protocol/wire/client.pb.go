@@ -1171,7 +1171,7 @@ type Credit struct {
 	// If not 0, the gateway's link has recently been full. A client whose replies are late waits for up
 	// to this long between two packets.
 	SendIntervalMs uint32 `protobuf:"varint,3,opt,name=send_interval_ms,json=sendIntervalMs,proto3" json:"send_interval_ms,omitempty"`
-	// True while the mutations of window_bytes complete, but late. They wait for their turn in the log, so a second
+	// True while the small mutations of window_bytes complete, but late. They wait for their turn in the log, so a second
 	// copy at another gateway would only lengthen that queue.
 	HasWriteBacklog bool `protobuf:"varint,4,opt,name=has_write_backlog,json=hasWriteBacklog,proto3" json:"has_write_backlog,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -1,0 +1,113 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A client is in a write backlog if its gateway reports one, and its own writes are late there. A probe then costs the
+// gateway about as much as a write, and a hedge waits in the same queue. See journal/write-backlog.md.
+const (
+	// The gateway is probed after it has been quiet for backlogProbeFactor times the latency of a write.
+	backlogProbeFactor = 8
+	// maxBacklogDelay bounds what a backlog adds to the other timeouts.
+	maxBacklogDelay = 2 * time.Second
+)
+
+func isGeneralWrite(call *Call) bool {
+	operation := call.Request.Describe()
+	return operation.Class == wire.ClassMutation && operation.Lane == wire.LaneGeneral
+}
+
+// recordUnansweredWrite counts the wait of call up to the latest frame, so a silent gateway extends no timeout.
+func (c *connection) recordUnansweredWrite(call *Call) {
+	if isGeneralWrite(call) {
+		c.writeLatency = max(c.writeLatency, c.receivedAt-call.sentAt)
+	}
+}
+
+func (c *connection) hasWriteBacklog() bool {
+	return c.credit.GetHasWriteBacklog() && c.writeLatency >= minProbeDelay
+}
+
+// isInWriteBacklog is false once another call has shown that the gateway has stalled.
+func (c *connection) isInWriteBacklog(call *Call, now time.Duration) bool {
+	return c.hasWriteBacklog() && isGeneralWrite(call) && now >= c.stalledUntil
+}
+
+// watchBackloggedWrite probes the gateway of call when that is due, and returns when to check again.
+func (p *Pool) watchBackloggedWrite(call *Call, now time.Duration) time.Duration {
+	c := call.connection
+	delay := min(max(backlogProbeFactor*c.writeLatency, maxStallDelay), keepaliveInterval)
+	if now >= c.receivedAt+delay {
+		c.writeLatency = max(c.writeLatency, now-call.sentAt) // It extends the timeout of the probe.
+	}
+	return p.probeWhenQuiet(c, delay, now)
+}
+
+// getOverloadDelay returns how much later than usual a gateway with a full link or a write backlog may answer.
+func (c *connection) getOverloadDelay() time.Duration {
+	if c.hasWriteBacklog() {
+		return max(c.getSendInterval(), min(2*c.writeLatency, maxBacklogDelay))
+	}
+	return c.getSendInterval()
+}
+
+// probeWhenQuiet probes c if no frame has arrived for delay, and returns when to check again.
+func (p *Pool) probeWhenQuiet(c *connection, delay, now time.Duration) time.Duration {
+	if now < c.receivedAt+delay {
+		return c.receivedAt + delay
+	}
+	p.sendProbe(c, now)
+	return now + delay
+}
+
+func isSmallWrite(call *Call) bool { return isGeneralWrite(call) && !call.Request.IsLargeWrite() }
+
+func (c *connection) recordWriteSend(call *Call, now time.Duration) {
+	if !isSmallWrite(call) {
+		return
+	}
+	if c.smallWriteCount == 0 {
+		c.writeProgressAt = now
+	}
+	c.smallWriteCount++
+}
+
+func (c *connection) recordWriteReply(sent sentCopy, now time.Duration) {
+	if isSmallWrite(sent.call) {
+		c.smallWriteCount--
+		c.writeProgressAt, c.writeLatency = now, now-sent.sentAt
+	}
+}
+
+// holdsWrite reports whether call waits for a reply to the earlier writes. A smaller window would arrive too late at
+// the start of an overload.
+func (c *connection) holdsWrite(call *Call, now time.Duration) bool {
+	return c.smallWriteCount > 0 && now-c.writeProgressAt > maxQueueingDelay+c.getSendInterval() && isGeneralWrite(call)
+}
+
+// getWriteHedgeTime probes target first if call is a write whose gateway is silent. An overloaded cell answers all
+// probes late, and a second copy would cost every member more than that probe costs target.
+func (p *Pool) getWriteHedgeTime(call *Call, target *connection, now time.Duration) time.Duration {
+	source := call.connection
+	_, isAwaited := source.copies[call.Request.Tag]
+	switch {
+	case !isAwaited || !source.isSilent || !isGeneralWrite(call):
+		return now
+	case target.receivedAt < source.probedAt:
+		p.sendProbe(target, now)
+	case !target.credit.GetHasWriteBacklog():
+		return now
+	}
+	return source.probedAt + maxBacklogDelay/2
+}
+
+func (p *Pool) wakeSilentCalls(now time.Duration) {
+	for _, c := range p.connections {
+		if c.isSilent {
+			p.wakeCalls(c, now)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const backlogLatency = 3 * time.Second
+
+func newWrite() *wire.Request {
+	return &wire.Request{
+		Id:        &wire.RequestId{SessionId: 1, Number: 1},
+		Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{}},
+	}
+}
+
+// newBackloggedClient returns a client whose window holds three writes, and whose last write took backlogLatency.
+func newBackloggedClient(t *testing.T) (f *fleet, c *modelClient, active *modelGateway) {
+	t.Helper()
+	f, c, active = newSingleClient()
+	active.credit = &wire.Credit{
+		WindowBytes: 4 * wire.RequestOverheadBytes, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true,
+	}
+	active.generalDelay = backlogLatency
+	write := c.startCall(newWrite())
+	f.runFor(backlogLatency + normalLatency)
+	require.NotNil(t, write.Response)
+	f.takeStatistics()
+	return f, c, active
+}
+
+func TestBackloggedWritesCauseNoProbeOrHedge(t *testing.T) {
+	f, c, _ := newBackloggedClient(t)
+	for range 3 {
+		write := c.startCall(newWrite())
+		f.runFor(backlogLatency + normalLatency)
+		require.NotNil(t, write.Response)
+	}
+	require.LessOrEqual(t, f.probeCount, 1, "the standby gets a keepalive")
+	require.Zero(t, f.hedgeCount)
+}
+
+func TestBackloggedWriteIsHedgedWhenItsGatewayFallsSilent(t *testing.T) {
+	f, c, active := newBackloggedClient(t)
+	active.pausedUntil = f.now + time.Minute
+	write := c.startCall(newWrite())
+	f.runFor(keepaliveInterval + time.Second)
+	require.NotNil(t, write.Response)
+	require.Less(t, f.takeStatistics().maxLeaseAge, wire.DefaultSessionLease*2/3)
+}
+
+func TestWritesThatWaitInABacklogSharePackets(t *testing.T) {
+	const writeCount, renewalCount = 30, 8
+	f, c, _ := newBackloggedClient(t)
+	var last *Call
+	for range writeCount {
+		last = c.startCall(newWrite())
+		f.runFor(10 * time.Millisecond)
+	}
+	f.runFor(writeCount / 3 * (backlogLatency + 2*normalLatency))
+	require.NotNil(t, last.Response)
+	require.LessOrEqual(t, f.packetCount-f.probeCount-renewalCount, writeCount/2)
+}
+
+func TestWriteIsNotHedgedWhileAllGatewaysAnswerLate(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	f, c, active := newSingleClient()
+	for _, g := range f.gateways {
+		g.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true}
+		g.pausedUntil = f.now + delay/2
+	}
+	active.pausedUntil = f.now + delay
+	write := c.startCall(newWrite())
+	f.runFor(delay - normalLatency)
+	require.Equal(t, 1, write.copies.InFlightCount())
+}
+
+func TestWriteLeavesASilentGatewayOneRoundTripAfterARead(t *testing.T) {
+	measureLatency := func(request *wire.Request) time.Duration {
+		f, c, active := newSingleClient()
+		active.pausedUntil = f.now + time.Minute
+		call, startedAt := c.startCall(request), f.now
+		for call.Response == nil {
+			f.runFor(networkDelay)
+		}
+		return f.now - startedAt
+	}
+	require.LessOrEqual(t, measureLatency(newWrite()), measureLatency(newRead())+2*networkDelay)
+}
+
+func TestWritesWaitForAnOverdueWriteButReadsDoNot(t *testing.T) {
+	f, c, active := newBackloggedClient(t)
+	c.startCall(newWrite())
+	f.runFor(maxQueueingDelay + normalLatency)
+	active.generalDelay = 0
+	write, read := c.startCall(newWrite()), c.startCall(newRead())
+	f.runFor(maxProbeDelay + normalLatency)
+	require.NotNil(t, read.Response)
+	require.Zero(t, write.copies.InFlightCount())
+	require.Nil(t, write.Response)
+	f.runFor(backlogLatency)
+	require.NotNil(t, write.Response)
+}
