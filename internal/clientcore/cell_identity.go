@@ -96,6 +96,8 @@ func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Dur
 	p.survey.candidates, p.maintainAt = append(p.survey.candidates, target), now
 }
 
+func (e *endpoint) holdsServingHello() bool { return e.heldHello.Status.GetServing() && e.hasSocket() }
+
 func (p *Pool) closeHeldSocket(candidate *endpoint) {
 	candidate.isHeldSocketClosed = true
 	p.config.Host.Close(candidate.index)
@@ -170,10 +172,12 @@ func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Dur
 			unasked = append(unasked, e)
 		}
 	}
+	// Without a connection to a serving member, the pool would take the others for a cell that has no primary.
+	kept := p.survey.candidates[max(slices.IndexFunc(p.survey.candidates, (*endpoint).holdsServingHello), 0)]
 	for _, target := range unasked {
 		if p.countSockets() >= maxSocketCount {
 			index := slices.IndexFunc(shuffled, func(e *endpoint) bool {
-				return e.hasSocket() && e != p.survey.candidates[0] && getDeadline(e) == Never
+				return e.hasSocket() && e != kept && getDeadline(e) == Never
 			})
 			switch {
 			case index < 0:

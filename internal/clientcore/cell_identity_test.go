@@ -112,3 +112,17 @@ func TestReplicaWithoutACellGetsOnlyTheRequestsThatItAnswersItself(t *testing.T)
 	f.runFor(time.Second)
 	require.NotNil(t, write.Response)
 }
+
+// The schedule of seed 20064230 of the simulation's TestSeeds on 95064020. Three removed members look like a majority.
+func TestSurveyKeepsTheConnectionToAServingMember(t *testing.T) {
+	m := newTier(0)
+	m.directory, m.statuses = nil, map[string]*wire.GatewayStatus{}
+	config := PoolConfig{Endpoints: []string{"r0", "r1", "r2", "r3", "r4"}}
+	for _, name := range config.Endpoints[1:] {
+		m.statuses[name] = &wire.GatewayStatus{Name: name, CellId: 1}
+	}
+	m.startClients(100, config)
+	m.runFor(100 * time.Millisecond)
+	activeCounts, _ := m.countClients()
+	require.Equal(t, map[string]int{"r0": 100}, activeCounts)
+}
