@@ -19,5 +19,7 @@ has a counterexample without each of these rules.
 **Storage.** An extension is still one record. Addition is not idempotent, so a session's stored deadline omits its extensions, and
 `Open` applies them again. The session record stays at two cache lines, because a lease in milliseconds fits 16 bits.
 
-In the simulator, the session expires within 1 s of the calculated time after outages of 2.2, 6 and 30 s. A pause of 1.7 s is extended
-there in some seeds, presumably because the election that follows brings it over 2 s.
+In the simulator, the session expires within 1 s of the calculated time after outages of 2.2, 6 and 30 s.
+
+**A stall of 1.7 s was extended** in 1 of 200 seeds. An idle new primary waited 100 ms for its first stamp, and now stamps at once if the failover has taken over 1 s. That alone did not fix the seed.
+Its primary had stepped down during the stall, and the backups still waited 180 ms for its silence. They now take its status as the end of its term, and 400 seeds pass.

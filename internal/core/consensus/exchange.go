@@ -132,6 +132,10 @@ func (n *Node) receiveMemberStatus(sender *peer, isFirstAnswer bool) {
 	if hasConflict {
 		return
 	}
+	// A candidate's status has no entry of its term yet.
+	if sender == n.following.primary && status.Electing && status.LastTerm == n.progress.term {
+		n.suspectPrimary("stepped down")
+	}
 	n.learnMembership(status.Membership)
 	n.maybeCommitReportedMembership(status.Term)
 	n.continueRecovery(status, isFirstAnswer)

@@ -29,6 +29,8 @@ type leaseClock struct {
 	// advances belong to the latest entries, which may be uncommitted.
 	advances     []time.Duration
 	extendLeases bool
+	// isStampUrgent is set until the first stamp after a long failover, which idleStampInterval could make an outage.
+	isStampUrgent bool
 	// outage is the duration by which the next entry extends the leases, if extendLeases is set.
 	outage time.Duration
 	// resumedAt is the time of this primary's election, or of the end of a later outage.
@@ -60,7 +62,7 @@ func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time
 
 func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64) {
 	l.stampedAt, l.stampedAtIndex = now, appliedIndex
-	l.extendLeases, l.outage = false, 0
+	l.extendLeases, l.isStampUrgent, l.outage = false, false, 0
 	l.advances = append(l.advances, advance)
 }
 
@@ -77,6 +79,6 @@ func (l *leaseClock) recordOutage(servedAt, now time.Duration) {
 
 func (p *Proposer) isStampDue() bool {
 	l := &p.term.clock
-	return p.position.NeedsClock && (l.extendLeases || p.now-l.stampedAt >= idleStampInterval) ||
+	return p.position.NeedsClock && (l.extendLeases || l.isStampUrgent || p.now-l.stampedAt >= idleStampInterval) ||
 		p.position.HasDueWork && p.position.Index > l.stampedAtIndex && p.isSliceAllowed()
 }

@@ -94,6 +94,7 @@ func (p *Proposer) BeginTerm() {
 	p.diskPressure.startTerm(p.now)
 	p.discardReplacedExtension()
 	p.detectOutage()
+	p.term.clock.isStampUrgent = p.now-p.servedAt > longOutage/2
 }
 
 // EndTerm reports that the voter is no longer the primary of the term of BeginTerm. The queued batches are dropped.

@@ -20,7 +20,7 @@ func TestExtensionGrowsWithTheOutage(t *testing.T) {
 	const lease, tolerance = wire.DefaultSessionLease, time.Second
 	for outage, extension := range map[time.Duration]struct{ minimum, maximum time.Duration }{
 		1300 * time.Millisecond: {0, 0},
-		1700 * time.Millisecond: {0, 1700 * time.Millisecond}, // The election that follows may bring it above 2 s.
+		1700 * time.Millisecond: {0, 0},
 		2200 * time.Millisecond: {2200 * time.Millisecond, 2200 * time.Millisecond},
 		6 * time.Second:         {6 * time.Second, 6 * time.Second},
 		30 * time.Second:        {lease - time.Second, lease - time.Second},
