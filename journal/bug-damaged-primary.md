@@ -22,3 +22,7 @@ therefore never found a confirmation. A primary now also waits for 200 ms and fo
 **Seed 65007.** The primary of three voters had diverged. The voter that could decide the dispute had the last entry that the primary had truncated, but its
 acknowledgement was lost. The primary therefore sent a snapshot, which nobody confirmed, although the log would have sufficed. A heartbeat already names the last truncated
 entry, and a voter that has it now acknowledges it. Test: `TestVoterWithTheLastTruncatedEntryNeedsNoSnapshot`.
+
+**Seed 11010118 of `TestTreeSeeds` at `96537fa5` (diverged-primary)** had the same cause. That acknowledgement was limited to an entry of the primary's own term, because after an election it would make the
+primary resend its retained log. The voter had crashed right after installing a snapshot of an earlier term. A heartbeat now says whether the primary is sending a snapshot, and a voter whose log continues then answers
+for any term. Test: `TestVoterWhoseSnapshotWasNotAcknowledgedNeedsNoSecond`.

@@ -62,7 +62,7 @@ func (n *Node) startRound() {
 			LeaseNs: int64(n.options.Timing.MasterLease), Commit: n.progress.commitIndex,
 			MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
-			Truncated:  n.getTruncatedEntryToAnnounce(matchTerm),
+			Truncated:  n.getTruncatedEntryToAnnounce(matchTerm), SendsSnapshot: progress.AwaitsSnapshot,
 		}
 		n.detector.AddMeasurements(heartbeat)
 		n.send(receiver, &peerwire.PeerMessage{Heartbeat: heartbeat})
@@ -156,10 +156,11 @@ func (n *Node) findTruncatedCommitIndex(truncated *peerwire.LogPosition) uint64 
 // once it has missed an acknowledgement. Its snapshot is then needless, and is never installed if its state is disputed.
 func (n *Node) maybeAcknowledgeTruncatedEntry(primary *peer, heartbeat *peerwire.Heartbeat) {
 	truncated := heartbeat.Truncated
-	if truncated.GetIndex() <= heartbeat.MatchIndex || truncated.Term != heartbeat.Term {
+	if !heartbeat.SendsSnapshot || truncated.GetTerm() == 0 {
 		return
 	}
-	if term, err := n.log.Term(truncated.Index); err == nil && term == truncated.Term {
+	term, err := n.log.Term(truncated.Index)
+	if (err == nil && term == truncated.Term) || truncated.Index < n.progress.commitIndex {
 		n.stepRaft(&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(primary.RaftID), To: &heartbeat.To, Term: &heartbeat.Term,
 			Index: &truncated.Index, LogTerm: &truncated.Term,

@@ -68,7 +68,7 @@ type Status struct {
 type Progress struct {
 	Match, Next uint64
 	// IsReplicating is false while the leader probes the follower's log or sends it a snapshot.
-	IsReplicating, IsLearner bool
+	IsReplicating, AwaitsSnapshot, IsLearner bool
 }
 
 // New returns a follower without a leader.
@@ -268,7 +268,10 @@ func (r *Raft) ReportSnapshot(followerID uint64, succeeded bool) {
 func (r *Raft) VisitFollowers(visit func(raftID uint64, progress Progress)) {
 	r.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if raftID != r.raftID {
-			visit(raftID, Progress{progress.Match, progress.Next, progress.State == tracker.StateReplicate, progress.IsLearner})
+			visit(raftID, Progress{
+				Match: progress.Match, Next: progress.Next, IsReplicating: progress.State == tracker.StateReplicate,
+				AwaitsSnapshot: progress.State == tracker.StateSnapshot, IsLearner: progress.IsLearner,
+			})
 		}
 	})
 }

@@ -1865,9 +1865,11 @@ type Heartbeat struct {
 	MatchTerm  uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	// If match_term is 0: the primary's Configuration.cold_starts, and the last entry that it has truncated.
 	// cold_starts is also set until the receiver has answered a round that followed the primary's first commit.
-	ColdStarts  []*ColdStart `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
-	Truncated   *LogPosition `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	RoundTripNs int64        `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	ColdStarts []*ColdStart `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	Truncated  *LogPosition `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The primary sends the receiver no append, because it expects that only a snapshot can continue its log.
+	SendsSnapshot bool  `protobuf:"varint,32,opt,name=sends_snapshot,json=sendsSnapshot,proto3" json:"sends_snapshot,omitempty"`
+	RoundTripNs   int64 `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The longest recent gap between heartbeats that every reachable backup has seen.
 	CommonGapNs int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
 	// How much later than one heartbeat interval the next heartbeat is due, because the cell is idle.
@@ -1993,6 +1995,13 @@ func (x *Heartbeat) GetTruncated() *LogPosition {
 		return x.Truncated
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetSendsSnapshot() bool {
+	if x != nil {
+		return x.SendsSnapshot
+	}
+	return false
 }
 
 func (x *Heartbeat) GetRoundTripNs() int64 {
@@ -4111,7 +4120,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd3\a\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xfa\a\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -4124,7 +4133,8 @@ const file_peer_proto_rawDesc = "" +
 	"match_term\x18\a \x01(\x04R\tmatchTerm\x127\n" +
 	"\vcold_starts\x18\x1e \x03(\v2\x16.lockcell.v1.ColdStartR\n" +
 	"coldStarts\x126\n" +
-	"\ttruncated\x18\x1f \x01(\v2\x18.lockcell.v1.LogPositionR\ttruncated\x12\"\n" +
+	"\ttruncated\x18\x1f \x01(\v2\x18.lockcell.v1.LogPositionR\ttruncated\x12%\n" +
+	"\x0esends_snapshot\x18  \x01(\bR\rsendsSnapshot\x12\"\n" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
 	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12\"\n" +
 	"\ridle_delay_ns\x18\r \x01(\x03R\vidleDelayNs\x12$\n" +

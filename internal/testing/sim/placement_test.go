@@ -329,3 +329,25 @@ func TestVoterThatWasASlowPrimaryLosesTheNextElection(t *testing.T) {
 		s.requireTrue(!hosts[0].isPrimary(), "another voter has won")
 	})
 }
+
+// The schedule of seed 11010118 of TestTreeSeeds on 96537fa5, in which the primary had diverged too.
+func TestVoterWhoseSnapshotWasNotAcknowledgedNeedsNoSecond(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		primary, backup := hosts[1], hosts[2]
+		allowSnapshots := s.requireSnapshot(hosts[0], backup)
+		s.logRetentionBytes = 1 << 20 // The last truncated entry remains one of the first term.
+		hosts[0].resign()
+		s.waitUntil("the role has moved", primary.isPrimary)
+		allowSnapshots()
+		s.stopWhen("the transfer begins", func() bool { return backup.getEngine().isReceivingSnapshot })
+		s.dropMessages(selectRaftTypes(raftpb.MsgSnap), primary)
+		allowAcknowledgements := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), backup)
+		s.runFor(2 * time.Second)
+		s.requireSnapshotCount(1)
+		allowAcknowledgements()
+		s.writeFile(primary)
+		s.waitUntil("the backup has the whole log", func() bool {
+			return backup.disk.log.LastIndex() == primary.disk.log.LastIndex()
+		})
+	})
+}
