@@ -24,6 +24,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 - [choosing-a-parent](choosing-a-parent.md): Gateways spread over their parents, leave a slow one, and stay while all are slow.
 - [gateway-tree](gateway-tree.md): Gateways subscribe to the committed log through parents, and add no work to the primary.
+- [client-balance](client-balance.md): The idle voter wins elections, backups refer clients to each other, and a shed client stays in its zone.
 - [client-shedding](client-shedding.md): A member that is much slower than the median asks a fraction of its clients to leave.
 - [package-moves](package-moves.md): Applying the log no longer needs a Raft member, and each protocol has its own package.
 - [commit-path](commit-path.md): The waits that were removed from a write.
@@ -215,6 +216,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 [outcomes](outcomes.md) has the result for each listed limit, eased test and lead of `3a6293b`, and [leads-elections-and-counters](leads-elections-and-counters.md) that of later leads.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
+- [removed-members: a new client closed its only serving connections](bug-removed-members.md)
 - [damaged-primary: a damaged and a diverged voter pass the role between them](bug-damaged-primary.md)
 - [auditor-1: `lockcell rm` was refused on exhausted disks because of its own key](bug-auditor-1-rm-refused-on-exhausted-disks.md)
 - [auditor-8: full disks refused cordons, pins, costs and disabling](bug-auditor-8-full-disks-refuse-administration.md)

@@ -101,5 +101,4 @@ The process used as much CPU as before, so the handshakes are not what it mostly
 ## Open
 
 - A load balancer that always selects the same replica still hides the others.
-- A client whose member sheds it uses its standby, even if another voter is idle. With five voters and repeated kills, that has overloaded the two remaining links once.
 - After an outage, a client takes the first member that serves, which is in another zone two times in three. In the model, 39% of the idle clients were in their zone 15 s after a restart of the cell, 87% after 35 s and all after 55 s, with four handshakes each.

@@ -201,6 +201,7 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 			p.learnDirectory(response.MemberDirectory, now)
 		}
 		c.status, p.maintainAt = status, now
+		p.followReferral(c)
 	}
 	if c.getRank(now) != previousRank {
 		c.mayHedgeAll, p.maintainAt = !c.status.GetServing() && p.budget.allowsHedge(), now

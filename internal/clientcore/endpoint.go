@@ -42,6 +42,7 @@ type endpoint struct {
 	score    uint64
 	distance distance.Distance
 	memberInfo
+	avoidance
 }
 
 func (p *Pool) newEndpoint(index int, address string, info memberInfo) *endpoint {

@@ -65,10 +65,9 @@ func TestSlowGatewaysGetNoFurtherConnections(t *testing.T) {
 		slowCount, maxHandshakeCount int
 		startFault                   func(*zonedMember)
 	}{
-		"one is starved":   {1, 0, func(g *zonedMember) { g.roundPeriod = 2500 * time.Millisecond }},
-		"all are starved":  {12, zonedClientCount, func(g *zonedMember) { g.roundPeriod = 2500 * time.Millisecond }},
-		"all commit late":  {12, zonedClientCount, func(g *zonedMember) { g.callDelay = 5 * time.Second }},
-		"one sheds always": {1, 0, func(g *zonedMember) { g.isShedding = true }},
+		"one is starved":  {1, 0, func(g *zonedMember) { g.roundPeriod = 2500 * time.Millisecond }},
+		"all are starved": {12, zonedClientCount, func(g *zonedMember) { g.roundPeriod = 2500 * time.Millisecond }},
+		"all commit late": {12, zonedClientCount, func(g *zonedMember) { g.callDelay = 5 * time.Second }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newZonedFleet(zonedClientCount)
@@ -82,24 +81,6 @@ func TestSlowGatewaysGetNoFurtherConnections(t *testing.T) {
 			require.Less(t, actual.maxLeaseAge, maxSafeLeaseAge)
 		})
 	}
-}
-
-func TestClientsLeaveASheddingGatewayAndReturnWithoutADial(t *testing.T) {
-	m := newZonedFleet(zonedClientCount)
-	getActiveAddresses := func() (addresses []string) {
-		m.runFor(30 * time.Second)
-		for _, h := range m.hosts {
-			addresses = append(addresses, h.pool.ActiveAddress())
-		}
-		return addresses
-	}
-	expected := getActiveAddresses()
-	m.changeMembers(m.getGateways()[:1], func(g *zonedMember) { g.isShedding = true })
-	require.NotContains(t, getActiveAddresses(), "g0")
-	m.changeMembers(m.getGateways()[:1], func(g *zonedMember) { g.isShedding = false })
-	require.Equal(t, expected, getActiveAddresses())
-	require.Contains(t, expected, "g0")
-	require.Zero(t, m.dialCount)
 }
 
 func TestOutageOfTheCellCostsNoHandshake(t *testing.T) {

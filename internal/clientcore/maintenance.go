@@ -18,6 +18,9 @@ func (p *Pool) maintainConnections(now time.Duration) {
 		}
 	}
 	wakeTime := min(p.maybeRebalance(now), p.advanceSurvey(now))
+	for _, e := range p.slots {
+		wakeTime = min(wakeTime, p.updateAvoidance(e, now))
+	}
 	p.measureRoundTrips()
 	p.selectActive(now)
 	p.updateNeed(now)

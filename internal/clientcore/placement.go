@@ -64,14 +64,13 @@ func compareBool(a, b bool) int {
 // compareLocation is negative if a has the better role or location for the active connection or, if partner is not nil,
 // for the standby of partner. A standby should be near, and should not fail together with the partner's zone.
 func (p *Pool) compareLocation(a, b, partner *endpoint) int {
-	order := cmp.Compare(a.distance, b.distance)
+	zoneOrder := cmp.Or(compareBool(a.isAvoided, b.isAvoided), cmp.Compare(a.distance, b.distance))
 	if partner != nil {
-		order = cmp.Or(
-			cmp.Compare(max(a.distance, distance.Near), max(b.distance, distance.Near)),
-			compareBool(a.zone != "" && a.zone == partner.zone, b.zone != "" && b.zone == partner.zone),
-		)
+		zoneOrder = compareBool(a.zone != "" && a.zone == partner.zone, b.zone != "" && b.zone == partner.zone)
 	}
-	if order = cmp.Or(cmp.Compare(a.getRole(), b.getRole()), order); order == 0 && a.isGatewayOnly {
+	regionOrder := cmp.Compare(max(a.distance, distance.Near), max(b.distance, distance.Near))
+	order := cmp.Or(cmp.Compare(a.getRole(), b.getRole()), regionOrder, zoneOrder)
+	if order == 0 && a.isGatewayOnly {
 		return cmp.Compare(b.score, a.score)
 	}
 	return order
@@ -140,11 +139,8 @@ func (p *Pool) selectActive(now time.Duration) {
 	if len(p.connections) == 0 {
 		return
 	}
-	if p.home != nil && p.home.isUnlisted() {
+	if p.home != nil && (p.home.isUnlisted() || p.home.isPrimary()) {
 		p.home = nil
-	}
-	if p.home != nil && p.home.isPrimary() {
-		p.home = p.findIdleVoter(p.home.connection)
 	}
 	p.sortConnections(now)
 	best := p.connections[0]
@@ -160,15 +156,18 @@ func (p *Pool) selectActive(now time.Duration) {
 	}
 }
 
-// findIdleVoter returns the endpoint to which primary directs its clients, or nil. If they stayed on their standbys,
-// repeated failovers would leave all clients on two of five voters.
-func (p *Pool) findIdleVoter(primary *connection) *endpoint {
-	name := primary.status.GetIdleVoter()
-	index := slices.IndexFunc(p.endpoints, func(e *endpoint) bool { return e.memberName == name })
-	if name == "" || index < 0 {
-		return nil
+// followReferral makes the voter that the new status of c names the home of a client that uses c.
+func (p *Pool) followReferral(c *connection) {
+	name := c.status.GetIdleVoter()
+	if name == "" || c != p.active {
+		return
 	}
-	return p.endpoints[index]
+	for _, e := range p.slots {
+		if e.memberName == name && p.compareLocation(e, c.endpoint, nil) <= 0 {
+			p.home = e
+			return
+		}
+	}
 }
 
 // maybeRebalance moves home to a random one of the nearest voters when that is due, and returns the next time.

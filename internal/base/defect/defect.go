@@ -72,6 +72,7 @@ const (
 	IgnoreConnectionBacklog   Name = "ignore-connection-backlog"
 	OmitShedding              Name = "omit-shedding"
 	OmitBulkPause             Name = "omit-bulk-pause"
+	OmitReferrals             Name = "omit-referrals"
 )
 
 // ListNames returns all deliberate bugs.
@@ -90,7 +91,7 @@ func ListNames() []Name {
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow,
 		QueueRenewalsWithReleases, PaceAfterLateReply,
-		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding,
+		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding, OmitReferrals,
 		OmitPrincipalShares, OmitBulkPause,
 		OmitLogBudget, AdmitResentCommands,
 	}

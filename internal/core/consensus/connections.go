@@ -1,6 +1,30 @@
 package consensus
 
-import "github.com/rookline/lockcell/internal/protocol/peerwire"
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
+)
+
+// formerPrimaryIdleTime is how long a former primary gets no referrals. Without clients it wins the next election, so
+// repeated failovers move no client.
+const formerPrimaryIdleTime = 10 * time.Second
+
+// SetClientLoad sets the ActiveClientCount and AcceptsClients of this voter's probes.
+func (n *Node) SetClientLoad(activeClientCount uint32, acceptsClients bool) {
+	n.location.survey.ActiveClientCount, n.location.survey.AcceptsClients = activeClientCount, acceptsClients
+}
+
+// ComputeReferrals returns the moves that give each backup the same number of active clients, of which this one has
+// activeClientCount.
+func (n *Node) ComputeReferrals(activeClientCount uint32) []placement.Referral {
+	f := &n.following
+	backups := slices.DeleteFunc(n.listOtherVoters(), func(voter placement.Peer) bool {
+		return voter.Name == n.Primary() || (voter.Name == f.formerPrimaryName && n.now < f.formerPrimaryIdleUntil)
+	})
+	return n.location.survey.ComputeReferrals(activeClientCount, backups)
+}
 
 // MaxConnectionCount returns the number of client connections of this replica or, on the primary, of the busiest
 // member.
@@ -12,29 +36,4 @@ func (n *Node) MaxConnectionCount() uint32 {
 		}
 	}
 	return count
-}
-
-// IdleVoter returns a voter that had under a quarter of this primary's client connections at its election, or "".
-func (n *Node) IdleVoter() string {
-	if n.leadership == nil {
-		return ""
-	}
-	return n.leadership.idleVoter
-}
-
-// findIdleVoter follows an election. The voter with the fewest connections loses it if it lacks the latest entry.
-func (n *Node) findIdleVoter() string {
-	const minConnectionCount = 128 // Fewer clients are no load for the other voters.
-	if n.election.connectionCount < minConnectionCount {
-		return ""
-	}
-	for _, source := range n.directory.Peers() {
-		status := n.directory.GetCurrentStatus(source)
-		isHealthy := status.GetElecting() && status.Phase == peerwire.Phase_PHASE_CAUGHT_UP && !status.Lagging
-		if isHealthy && status.FasterVoterCount <= n.location.survey.FasterVoterCount && n.configuration.IsVoter(source.RaftID) &&
-			status.ConnectionCount < n.election.connectionCount/4 {
-			return source.Name
-		}
-	}
-	return ""
 }

@@ -15,6 +15,9 @@ type following struct {
 	// lastPrimary sent the latest heartbeat, with primaryCommit.
 	lastPrimary   *peer
 	primaryCommit uint64
+	// formerPrimaryName is that of the primary before lastPrimary.
+	formerPrimaryName      string
+	formerPrimaryIdleUntil time.Duration
 	// ping is nil unless a broadcast waits for the echoes of a majority.
 	ping *ping
 }
@@ -66,6 +69,9 @@ func (n *Node) trustPrimary(primary *peer, heartbeat *peerwire.Heartbeat) {
 	if f.primary != primary {
 		n.options.Logger.Info("following the primary", "primary", primary.Name, "term", n.progress.term)
 		n.endElection()
+	}
+	if f.lastPrimary != nil && f.lastPrimary != primary {
+		f.formerPrimaryName, f.formerPrimaryIdleUntil = f.lastPrimary.Name, n.now+formerPrimaryIdleTime
 	}
 	f.primary, f.lastPrimary, f.primaryCommit = primary, primary, heartbeat.Commit
 	n.election.times.LastHeartbeat = n.now

@@ -126,9 +126,18 @@ func (n *Node) maybeCampaign() {
 		start += candidateGrace + n.detector.RoundTrip()/2
 	}
 	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
-	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.IsWriting()) {
-		n.campaign(electors)
+	if n.now < e.campaignAt || (e.attemptCount > 0 && n.IsWriting()) {
+		return
 	}
+	if e.notBefore == 0 && rank == 0 {
+		hasSent := n.sendSuffixToBetterCandidate(electors)
+		if hasSent {
+			e.notBefore = n.now + n.getElectionTimeout()/2 // The next rank still follows this one.
+			e.campaignAt = e.notBefore
+			return
+		}
+	}
+	n.campaign(electors)
 }
 
 // getCandidateRank orders the caught-up electors first, then the other verified ones, then the rest.

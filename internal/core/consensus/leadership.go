@@ -17,7 +17,6 @@ const maxReplicationDelay = 2 * time.Second
 type leadership struct {
 	// administration is the operation whose step is being taken, or nil.
 	administration *Administration
-	idleVoter      string
 	lease          masterLease
 	followers      map[uint64]*follower
 	rejoins        map[string]rejoinRequest
@@ -105,7 +104,7 @@ func (n *Node) updateRole(isLeader bool) {
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
 		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
-		idleVoter: n.findIdleVoter(), hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff},
+		hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff},
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()

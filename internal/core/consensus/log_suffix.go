@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -16,13 +17,15 @@ import (
 // reaches too few voters to win, it would block the cold start of the others. It therefore copies its additional
 // entries to the voters that it reaches, and one of them wins. A log only grows by that, and nothing is acknowledged or
 // committed. A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to
-// continue. A verified voter gets a copy only on request, so that ordinary elections and partitions cause none.
+// continue. A verified voter gets a copy only on request, or from sendSuffixToBetterCandidate.
 const (
 	// logSuffixType is the message type of such a copy. Without entries it requests a copy
 	// for the candidate whose Raft ID is in its context, which the reply repeats, or without a context for its sender.
 	logSuffixType = raftpb.MsgProp
 	// logSuffixRetryInterval separates two copies of the same entries.
 	logSuffixRetryInterval = time.Second
+	// maxElectionSuffixBytes bounds a copy that delays an ordinary election.
+	maxElectionSuffixBytes = 256 << 10
 )
 
 // sentSuffix is the latest copy to one peer, which followed index.
@@ -56,6 +59,24 @@ func (n *Node) maybeSendLogSuffixes() {
 		}
 		n.sendLogSuffix(receiver, logposition.GetLast(status), nil)
 	}
+}
+
+// sendSuffixToBetterCandidate is for the first candidate of an ordinary election. If a much better one only lacks the
+// failed primary's last entries, it sends them, like a delayed append of that primary, and returns true. The receiver
+// then wins, and this voter's clients need not leave it. See journal/client-balance.md.
+func (n *Node) sendSuffixToBetterCandidate(electors electorate.Set) (hasSent bool) {
+	self := electors[0]
+	best := electors.SelectBestCandidate(self)
+	if !self.IsCaughtUp || !best.Load.IsMuchBetterThan(self.Load) || best.Last.Index >= self.Last.Index ||
+		best.Term != self.Term || best.Last.Term != self.Term || self.Last.Term != self.Term {
+		return false
+	}
+	entries, _ := n.log.CachedEntries(best.Last.Index+1, self.Last.Index+1, maxElectionSuffixBytes)
+	if uint64(len(entries)) != self.Last.Index-best.Last.Index {
+		return false
+	}
+	n.sendLogSuffix(n.directory.FindPeer(best.RaftID), best.Last, nil)
+	return true
 }
 
 // maybeRequestOwnLogSuffixes is for a verified voter in a cold start that needs unverified ones. A more current log
@@ -153,7 +174,7 @@ func (n *Node) appendLogSuffix(message *raftpb.Message) {
 	}
 	isSuperseded := n.detectSupersedingEntry(message.Entries)
 	if !isSuperseded {
-		n.options.Logger.Info("copying entries from a voter that cannot be elected", "entry_count", len(message.Entries))
+		n.options.Logger.Info("copying entries from another voter before an election", "entry_count", len(message.Entries))
 		n.raiseTerm(message.Entries[len(message.Entries)-1].GetTerm())
 		n.election.votes = nil
 		n.raft.ExtendLog(message.GetLogTerm(), message.GetIndex(), message.Entries)

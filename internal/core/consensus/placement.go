@@ -78,6 +78,17 @@ func (n *Node) Distances() *placement.Distances { return n.location.survey.Dista
 
 func (n *Node) getProbeInterval() time.Duration { return 2 * n.directory.GetStatusInterval() }
 
+func (n *Node) listOtherVoters() (peers []placement.Peer) {
+	for _, member := range n.configuration.Membership.GetMembers() {
+		if voter := n.directory.GetPeer(member.Name); voter != nil && member.VoterId != 0 {
+			link := &voter.State.link
+			isCurrent := link.IsCurrent(n.now, n.getProbeInterval())
+			peers = append(peers, placement.Peer{Name: voter.Name, Link: link, IsCurrent: isCurrent})
+		}
+	}
+	return peers
+}
+
 // maybeSendProbes does nothing without a primary, so that the rank of a candidate is constant during an election.
 func (n *Node) maybeSendProbes() {
 	l, interval := &n.location, n.getProbeInterval()
@@ -90,13 +101,7 @@ func (n *Node) maybeSendProbes() {
 	}
 	// The jitter keeps the probes out of phase with periodic stalls, such as those of a CPU quota.
 	l.probedAt, l.probeDelay = n.now, interval/2+time.Duration(n.options.Random.Int64N(int64(interval)))
-	var peers []placement.Peer
-	for _, member := range n.configuration.Membership.Members {
-		if voter := n.directory.GetPeer(member.Name); voter != nil && member.VoterId != 0 {
-			link := &voter.State.link
-			peers = append(peers, placement.Peer{Name: voter.Name, Link: link, IsCurrent: link.IsCurrent(n.now, interval)})
-		}
-	}
+	peers := n.listOtherVoters()
 	if n.IsWriting() {
 		l.writeLatency = max(l.writeLatency, n.awake.Sub(n.progress.writeProgressAt))
 	}

@@ -42,6 +42,7 @@ type Client struct {
 	connectionIndex       int
 	sharedProgressStep    int
 	shedThreshold         float64
+	referralPeriod        uint32
 	isConnected, isClosed bool
 }
 
@@ -134,6 +135,7 @@ func (g *Gateway) startRequest(call *Call) {
 		g.maybePushCredit(c)
 	}
 	g.maybeShareStatus(c)
+	g.maybeReferClient(c)
 	g.maybeShareProgress(c)
 	if call.class == wire.ClassMutation {
 		c.account.mutationCount++

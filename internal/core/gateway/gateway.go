@@ -61,6 +61,7 @@ type Gateway struct {
 	watchTable
 	statusPublisher
 	shedSelector
+	referrer
 	link   linkMonitor
 	shares shareTable
 }

@@ -90,7 +90,7 @@ func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 
 func isOnlyRoleChanged(previous, next *wire.GatewayStatus) bool {
 	previous = proto.CloneOf(previous)
-	previous.IsPrimary, previous.IdleVoter = next.IsPrimary, next.IdleVoter
+	previous.IsPrimary = next.IsPrimary
 	return proto.Equal(previous, next)
 }
 

@@ -72,6 +72,7 @@ type Node struct {
 	detachedHeartbeatAt time.Duration
 
 	directories directories
+	referrals   referralSchedule
 
 	gateway *gateway.Gateway
 	router  *router.Router
@@ -168,6 +169,7 @@ func (n *Node) Flush() {
 	n.stepChildRequests()
 	n.reportLoad()
 	n.flushShedder()
+	n.flushReferrals()
 	n.flushRouterAndCore()
 	n.updateStatus()
 	n.gateway.Flush()

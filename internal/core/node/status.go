@@ -16,7 +16,7 @@ const notServingDelay = 250 * time.Millisecond
 
 // gatewayStatus is the comparable form of wire.GatewayStatus.
 type gatewayStatus struct {
-	name, idleVoter                               string
+	name                                          string
 	cellID                                        uint64
 	serving, isPrimary, relaying, stale, draining bool
 	isStandby                                     bool
@@ -28,19 +28,10 @@ func (n *Node) setView(view router.View) {
 	n.gateway.RaiseStateFormat(view.StateFormat)
 }
 
-// getIdleVoter returns "" unless this member is the primary.
-func (n *Node) getIdleVoter() string {
-	if core := n.Core(); core != nil && n.view.Primary == n.name {
-		return core.IdleVoter()
-	}
-	return ""
-}
-
 func (n *Node) updateStatus() {
 	serving := n.view.Primary != "" || n.now < n.servingUntil
 	status := gatewayStatus{
 		n.name,
-		n.getIdleVoter(),
 		n.cellID,
 		serving,
 		n.view.Primary == n.name,
@@ -66,8 +57,7 @@ func (n *Node) updateStatus() {
 		n.gateway.SetStatus(&wire.GatewayStatus{
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,
 			Relaying: status.relaying, Stale: status.stale, Draining: status.draining,
-			IdleVoter: status.idleVoter, AliasIds: aliasIDs, AncestorIds: genesis.GetAncestorIds(),
-			IsStandbyMember: status.isStandby,
+			AliasIds: aliasIDs, AncestorIds: genesis.GetAncestorIds(), IsStandbyMember: status.isStandby,
 		})
 	}
 }

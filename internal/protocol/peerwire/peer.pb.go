@@ -2356,9 +2356,12 @@ type LinkProbe struct {
 	// The factor by which steal lengthens the work of the sender's machine; 0 if unknown.
 	CpuSlowdown float32 `protobuf:"fixed32,9,opt,name=cpu_slowdown,json=cpuSlowdown,proto3" json:"cpu_slowdown,omitempty"`
 	// Opens the congestion window of a new connection between distant backups.
-	Padding       []byte `protobuf:"bytes,10,opt,name=padding,proto3" json:"padding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Padding []byte `protobuf:"bytes,10,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The sender's connections with a request in one second, and whether other voters may refer clients to it.
+	ActiveClientCount uint32 `protobuf:"varint,11,opt,name=active_client_count,json=activeClientCount,proto3" json:"active_client_count,omitempty"`
+	AcceptsClients    bool   `protobuf:"varint,12,opt,name=accepts_clients,json=acceptsClients,proto3" json:"accepts_clients,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LinkProbe) Reset() {
@@ -2459,6 +2462,20 @@ func (x *LinkProbe) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *LinkProbe) GetActiveClientCount() uint32 {
+	if x != nil {
+		return x.ActiveClientCount
+	}
+	return 0
+}
+
+func (x *LinkProbe) GetAcceptsClients() bool {
+	if x != nil {
+		return x.AcceptsClients
+	}
+	return false
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -4176,7 +4193,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
 	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\x12(\n" +
-	"\x10apply_lag_sum_ms\x18\x82\x01 \x01(\rR\rapplyLagSumMs\"\xe1\x02\n" +
+	"\x10apply_lag_sum_ms\x18\x82\x01 \x01(\rR\rapplyLagSumMs\"\xba\x03\n" +
 	"\tLinkProbe\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12%\n" +
@@ -4190,7 +4207,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fpath_latency_ns\x18\b \x01(\x03R\rpathLatencyNs\x12!\n" +
 	"\fcpu_slowdown\x18\t \x01(\x02R\vcpuSlowdown\x12\x18\n" +
 	"\apadding\x18\n" +
-	" \x01(\fR\apadding\"r\n" +
+	" \x01(\fR\apadding\x12.\n" +
+	"\x13active_client_count\x18\v \x01(\rR\x11activeClientCount\x12'\n" +
+	"\x0faccepts_clients\x18\f \x01(\bR\x0eacceptsClients\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +

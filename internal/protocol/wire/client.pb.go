@@ -1257,7 +1257,7 @@ type GatewayStatus struct {
 	AliasIds []uint64 `protobuf:"fixed64,8,rep,packed,name=alias_ids,json=aliasIds,proto3" json:"alias_ids,omitempty"`
 	// The cell IDs and alias IDs of the cells from whose data this one was restored, directly or not.
 	AncestorIds []uint64 `protobuf:"fixed64,9,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
-	// On a primary that had many clients at its election, a voter that had few. Those clients should move to it.
+	// A voter with fewer clients. The client that uses this connection should move to it, unless it is farther away.
 	IdleVoter string `protobuf:"bytes,10,opt,name=idle_voter,json=idleVoter,proto3" json:"idle_voter,omitempty"`
 	// The gateway is much slower than its peers, and asks this connection's client to prefer another one that is near.
 	// The connection remains a good standby.

@@ -6,6 +6,10 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 const (
@@ -34,26 +38,71 @@ func runKillsOnFullLinks(s *simulation) {
 	s.requireNever(stateJeopardy)
 }
 
-// The restarted primary has no clients, but lacks the latest entry at the next kill, so a voter with clients is elected.
-func runElectionOfABusyVoter(s *simulation) {
+// killPrimaryBesideAShortLog kills the primary twice. At the second kill the first primary, which it returns, has no
+// clients, and lacks the latest entry.
+func (s *simulation) killPrimaryBesideAShortLog() (f *fleet, idle *host) {
 	s.startHealthyCell(newFleetSettings(60_000, 150))
-	f := s.startFleet(workerInterval)
+	f = s.startFleet(workerInterval)
 	restartPrimary := func() *host {
 		primary := s.findPrimary()
 		primary.kill()
 		s.schedule(nil, time.Second, primary.start)
 		return primary
 	}
-	idle := restartPrimary()
+	idle = restartPrimary()
 	f.measure(2 * killInterval)
 	s.schedule(nil, 15*time.Millisecond, s.dropMessages(isAnyMessage, s.findPrimary(), idle))
 	f.clients[0].startSessionCall(s.newPutRequest(filePaths[0]), unlimitedTimeout, func(*operation) {})
 	s.runFor(15 * time.Millisecond)
 	restartPrimary()
+	return f, idle
+}
+
+func runElectionOfAVoterWithAShortLog(s *simulation) {
+	f, idle := s.killPrimaryBesideAShortLog()
+	f.measure(time.Second)
+	s.requireTrue(s.findPrimary() == idle, "the voter without clients has won the election")
+}
+
+// The voter without clients gets no copy of the entry, so a voter with clients is elected.
+func runElectionOfABusyVoter(s *simulation) {
+	f, idle := s.killPrimaryBesideAShortLog()
+	for _, h := range s.hosts {
+		s.schedule(nil, time.Second, s.dropMessages(isLogSuffix, h, idle))
+	}
 	f.measure(killInterval)
 	s.requireTrue(s.findPrimary() != idle, "the voter without clients has lost the election")
 	clientCount := f.countActiveClients(idle)
 	s.requireTrue(5*clientCount >= len(f.clients), fmt.Sprintf("a fifth of the clients use %s, not %d", idle, clientCount))
+}
+
+func isLogSuffix(message *peerwire.PeerMessage) bool {
+	return message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgProp
+}
+
+// After two voters have been down, the other two backups have all clients. One idle voter takes a third of them while
+// the primary is killed, and the other takes its share afterwards.
+func runKillsWithGatheredClients(s *simulation) {
+	s.startHealthyCell(newFleetSettings(30_000, 300))
+	stopped := slices.DeleteFunc(slices.Clone(s.hosts), (*host).isPrimary)[:2]
+	for _, h := range stopped {
+		h.kill()
+	}
+	f := s.startFleet(workerInterval)
+	for _, h := range stopped {
+		h.start()
+	}
+	requireBalance := func(backupCount int) {
+		clientCount, limit := f.countActiveClients(f.findBusiestMember(s.hosts)), len(f.clients)*6/5/backupCount
+		s.requireTrue(clientCount <= limit, fmt.Sprintf("no voter has over %d clients, not %d", limit, clientCount))
+	}
+	s.runFor(time.Second)
+	s.scheduleKills()
+	f.measure(killCount / 2 * killInterval)
+	f.measurePackets(killCount / 2 * killInterval)
+	requireBalance(3)
+	f.measure(12 * time.Second)
+	requireBalance(4)
 }
 
 // The links carry the load only while replies are prompt, so without pacing they would stay full after the stall.
@@ -121,6 +170,11 @@ func (s *simulation) startFleetWithKills(packetsPerSecond int) *fleet {
 	f := s.startFleet(workerInterval)
 	f.measure(4 * time.Second)
 	f.measurePackets(2 * time.Second)
+	s.scheduleKills()
+	return f
+}
+
+func (s *simulation) scheduleKills() {
 	for index := range killCount {
 		s.schedule(nil, time.Duration(index)*killInterval, func() {
 			if primary := s.findPrimary(); primary != nil {
@@ -129,7 +183,6 @@ func (s *simulation) startFleetWithKills(packetsPerSecond int) *fleet {
 			}
 		})
 	}
-	return f
 }
 
 // measurePackets runs for duration, traces what the replicas have sent meanwhile, and returns the p99.
@@ -145,7 +198,8 @@ func (f *fleet) measurePackets(duration time.Duration) time.Duration {
 		report += fmt.Sprintf("; %s: %d", cause, (s.result.Coverage[cause]-earlierCounts[cause])*s.clientWeight)
 	}
 	for _, h := range s.hosts {
-		report += fmt.Sprintf("; %s: %.0f/s", h, float64(h.link.sentCount)/duration.Seconds())
+		report += fmt.Sprintf("; %s: %.0f/s, %d clients", h, float64(h.link.sentCount)/duration.Seconds(),
+			f.countActiveClients(h))
 	}
 	s.tracef("packets", "%s", report)
 	return p99

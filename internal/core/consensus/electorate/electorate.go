@@ -92,6 +92,16 @@ func (l Load) Compare(other Load) int {
 	}
 }
 
+// IsMuchBetterThan is like a negative Compare, but ignores the latency and a small difference in clients.
+func (l Load) IsMuchBetterThan(other Load) bool {
+	const minConnectionCount = 128 // Fewer clients are no load for the other voters.
+	if other.ConnectionCount < minConnectionCount || l.ConnectionCount >= other.ConnectionCount/4 {
+		l.ConnectionCount = other.ConnectionCount
+	}
+	l.Latency = other.Latency
+	return l.Compare(other) < 0
+}
+
 // Set holds the electors that a replica currently hears from, itself included.
 type Set []Elector
 
@@ -128,11 +138,26 @@ func (s Set) HasTrustedQuorum(voters raftconfig.VoterSets) bool {
 	return recovery.HasTrustedQuorum(voters, s.GetTrust)
 }
 
+func compareCandidates(a, b Elector) int {
+	return cmp.Or(a.Load.Compare(b.Load), cmp.Compare(b.RaftID, a.RaftID))
+}
+
+// SelectBestCandidate returns the caught-up elector that would campaign first if all logs were equal, or else self.
+func (s Set) SelectBestCandidate(self Elector) Elector {
+	best := self
+	for _, other := range s {
+		if other.IsCaughtUp && !other.DeclinesCandidacy && compareCandidates(other, best) < 0 {
+			best = other
+		}
+	}
+	return best
+}
+
 // GetRank returns the number of electors that should campaign before self.
 func (s Set) GetRank(self Elector, isElectable func(logposition.Position) bool) int {
 	rank, isSelfElectable := 0, isElectable(self.Last)
 	for _, other := range s {
-		precedes := cmp.Or(self.Load.Compare(other.Load), cmp.Compare(other.RaftID, self.RaftID)) > 0
+		precedes := compareCandidates(other, self) < 0
 		if !other.DeclinesCandidacy && (precedes || !isSelfElectable) && isElectable(other.Last) {
 			rank++
 		}

@@ -126,11 +126,14 @@ func (d *Distances) GetDistance(name string) distance.Distance {
 	return d.byName[name]
 }
 
-// Survey holds what one voter derives from its links. The fields after CPUSlowdown are the results of Update.
+// Survey holds what one voter derives from its links. The fields after AcceptsClients are the results of Update.
 type Survey struct {
 	Zone string
 	// CPUSlowdown is as in Estimate.
 	CPUSlowdown float32
+	// ActiveClientCount and AcceptsClients are as in peerwire.LinkProbe.
+	ActiveClientCount uint32
+	AcceptsClients    bool
 
 	Estimate Estimate
 	// FasterVoterCount is the number of voters that would be much faster primaries.
@@ -236,8 +239,9 @@ func (s *Survey) GetSteadyLatency() time.Duration {
 func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
 	probe := &peerwire.LinkProbe{
 		SentAtNs: int64(now), Zone: s.Zone, CpuSlowdown: s.CPUSlowdown, ConnectionCount: s.connectionCount,
-		WriteLatencyNs: int64(s.writeLatency.GetHigh()),
-		LatencyNs:      int64(s.GetSteadyLatency()), PathLatencyNs: int64(s.Estimate.PathLatency),
+		WriteLatencyNs: int64(s.writeLatency.GetHigh()), ActiveClientCount: s.ActiveClientCount,
+		AcceptsClients: s.AcceptsClients, LatencyNs: int64(s.GetSteadyLatency()),
+		PathLatencyNs: int64(s.Estimate.PathLatency),
 	}
 	if link.unechoedSentAt != 0 {
 		probe.EchoSentAtNs, probe.EchoDelayNs = link.unechoedSentAt, int64(now-link.unechoedReceivedAt)
