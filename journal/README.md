@@ -10,6 +10,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [elections-and-recovery](elections-and-recovery.md): One exchange of statuses serves elections, admission and cold starts.
 - [cold-start](cold-start.md): A record on tmpfs and larger quorums let a cold start survive an old disk.
 - [crash-hint](crash-hint.md): Companion processes tell the peers of a crash before the kernel does.
+- [regions](regions.md): Send windows, congestion control and elections on distant links.
 - [primary-placement](primary-placement.md): Each voter estimates its latency as the primary, which decides elections and transfers.
 - [idle-cell-and-stalls](idle-cell-and-stalls.md): Short stalls start no election, and an idle cell does little work.
 - [failover-tuning](failover-tuning.md): What each change gained on the way from the baseline to a fast failover.

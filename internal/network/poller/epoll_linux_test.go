@@ -68,3 +68,20 @@ func TestDelayAcknowledgementsEndsTheImmediateOnes(t *testing.T) {
 	c.socket.DelayAcknowledgements()
 	require.False(t, acknowledgesImmediately())
 }
+
+func TestReplaceBBRChangesNoOtherCongestionControl(t *testing.T) {
+	local, remote := dialLoopback(t)
+	c := newConnectionPair(t, local, remote)
+	c.addSocket()
+	c.poller.Wait(0)
+	descriptor := c.socket.driver.(*epollDriver).descriptor
+	replaceBBR := func() string {
+		c.socket.ReplaceBBR()
+		name, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		require.NoError(t, err)
+		return name
+	}
+	require.NotEqual(t, "bbr", replaceBBR(), "BBR can be the machine's default")
+	require.NoError(t, unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+	require.Equal(t, "reno", replaceBBR())
+}

@@ -24,6 +24,9 @@ const (
 	maxPeerFrameBytes    = peerHeaderBytes + FullFrameBytes + framing.HeaderBytes
 )
 
+// minDistantRoundTrip exceeds the round trip between the zones of one region.
+const minDistantRoundTrip = 10 * time.Millisecond
+
 // connection is an authenticated socket of a link.
 type connection struct {
 	socket   *poller.Socket
@@ -48,6 +51,8 @@ type connection struct {
 	// ageTickCount counts all ticks. replacesSilent says that the link's previous connection was silent.
 	ageTickCount                     int
 	replacesSilent, hasSmallSegments bool
+	// hasSentBulkData is set once a frame has had a fragment of LaneGateway or LaneLog.
+	hasSentBulkData, hasReplacedBBR bool
 	// A retired connection sends nothing more. A rejected one also ignores its input.
 	isRetired, isRejected bool
 }
@@ -69,6 +74,7 @@ func (c *connection) appendFrame(fragments Fragments, sizeBytes int, now time.Ti
 	c.link.mesh.sentBytes.add(c.peer.name, framing.HeaderBytes+len(frame))
 	binary.BigEndian.PutUint32(frame, uint32(c.receivedCount))
 	binary.BigEndian.PutUint32(frame[4:], uint32(min(now.Sub(c.receivedAt).Microseconds(), math.MaxUint32)))
+	c.hasSentBulkData = c.hasSentBulkData || sizeBytes > len(fragments[LaneControl])
 	body := frame[peerHeaderBytes:]
 	for lane, fragment := range fragments {
 		binary.BigEndian.PutUint16(frame[acknowledgementBytes+2*lane:], uint16(len(fragment)))
@@ -139,6 +145,7 @@ func (c *connection) handleMessage(message []byte) error {
 func (c *connection) runTick() {
 	c.isAcknowledgementDue = c.receivedCount > 0
 	c.ageTickCount++
+	c.maybeReplaceBBR()
 	if c != c.link.current || len(c.window.unacknowledged) > 0 {
 		c.silentTickCount++
 	}
@@ -152,6 +159,16 @@ func (c *connection) runTick() {
 		c.close()
 	default:
 		c.retire()
+	}
+}
+
+// maybeReplaceBBR is for a distant peer. BBR paces a connection at about its mean rate, so one large write would delay
+// the log for several round trips. Until a connection carries writes, BBR keeps its window open for a failover, which
+// CUBIC does not by default. See journal/regions.md.
+func (c *connection) maybeReplaceBBR() {
+	if c.hasSentBulkData && !c.hasReplacedBBR && c.window.minRoundTrip >= minDistantRoundTrip {
+		c.hasReplacedBBR = true
+		c.socket.ReplaceBBR()
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	MaxCatchUpQueueDelay = 10 * time.Millisecond
 	// smoothingDivisor is the inverse weight of a new sample, as in TCP's round-trip estimator.
 	smoothingDivisor = 8
+	// roundTripPeriod is how long every round trip must be longer before the path counts as longer.
+	roundTripPeriod = 2 * time.Second
 )
 
 // SendWindow bounds the bulk data of a connection that is in the kernels, the network and any proxy, where no
@@ -33,6 +35,15 @@ type SendWindow struct {
 	acknowledgedAt      time.Time
 	// frameTime is the smoothed transmission time of a full frame, or 0 if that is unknown.
 	frameTime, minRoundTrip time.Duration
+	period                  roundTripSamples
+}
+
+// roundTripSamples describes the round trips since startedAt.
+type roundTripSamples struct {
+	startedAt time.Time
+	minimum   time.Duration
+	// hasDrained is set if the connection's own queue was empty at some time, so that minimum does not include it.
+	hasDrained bool
 }
 
 type sentFrame struct {
@@ -40,6 +51,8 @@ type sentFrame struct {
 	sizeBytes int
 	// isPaired says that the frame is full and was written together with its predecessor.
 	isPaired bool
+	// precedingBytes were unacknowledged when the frame was sent.
+	precedingBytes int
 }
 
 // getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
@@ -55,6 +68,7 @@ func (w *SendWindow) getAvailableBytes(queueDelay time.Duration) int {
 }
 
 func (w *SendWindow) recordSend(frame sentFrame) {
+	frame.precedingBytes = w.unacknowledgedBytes
 	w.unacknowledged = append(w.unacknowledged, frame)
 	w.unacknowledgedBytes += frame.sizeBytes
 }
@@ -68,8 +82,18 @@ func (w *SendWindow) RecordAcknowledgement(frameCount int, now time.Time) {
 		w.unacknowledgedBytes, w.acknowledgedAt = w.unacknowledgedBytes-frame.sizeBytes, now
 	}
 	sample := max(now.Sub(w.unacknowledged[frameCount-1].sentAt), 1)
-	w.minRoundTrip = min(cmp.Or(w.minRoundTrip, sample), sample)
+	w.recordRoundTrip(sample, w.unacknowledged[frameCount-1].precedingBytes < FullFrameBytes/4, now)
 	w.unacknowledged = w.unacknowledged[frameCount:]
+}
+
+// recordRoundTrip lets minRoundTrip rise too, because a route can change.
+func (w *SendWindow) recordRoundTrip(sample time.Duration, hasDrained bool, now time.Time) {
+	p := &w.period
+	p.minimum, p.hasDrained = min(cmp.Or(p.minimum, sample), sample), p.hasDrained || hasDrained
+	w.minRoundTrip = min(cmp.Or(w.minRoundTrip, sample), sample)
+	if p.hasDrained && now.Sub(p.startedAt) >= roundTripPeriod {
+		w.minRoundTrip, w.period = p.minimum, roundTripSamples{startedAt: now}
+	}
 }
 
 // smoothEstimate returns a positive value. The first sample replaces an estimate of 0.

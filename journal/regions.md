@@ -1,0 +1,22 @@
+# The log across regions
+
+**Problem.** The drill `regions` had a p99 of 80 ms without faults under BBR, and 34 ms under CUBIC. Under kills, CUBIC was the slower one. The target without faults is 55 ms.
+
+All runs had five voters in network namespaces on 12 cores, with an MTU of 1,500, BBR as the machine's default, and `tcp_slow_start_after_idle=1`. Each figure is the worst class's p99 of one run.
+
+## Without faults
+
+| Version, with 3,000 workers | p99 | The primary |
+|---|---|---|
+| Before | 142 ms, and 177 | Stayed in the second region |
+| The send window follows a longer round trip | 78 ms | Moved to the clients, but only after the warm-up |
+| Also, CUBIC on distant connections that carry writes | **40 ms** | Started beside the clients |
+
+**The send window kept the least round trip forever.** The drill adds its delays after the members have connected, as a change of route would. The window of the distant voter then allowed 25 ms of data for
+a path of 70 ms. That backup lagged, which the primary takes for a full link of its own, and it delayed its transfer by a minute. The least round trip now expires after 2 s in which the connection's own queue was empty once.
+
+**We had blamed BBR's probe of the round trip**, which comes every 10 s. The delays came about 1.5 times a second, which is the rate of the writes of 10-256 KiB. BBR paces a connection at about its recent rate,
+so such a write delays the entries behind it for several round trips. CUBIC sends it at once.
+
+A connection keeps BBR until it has carried commands or entries. Until then, BBR keeps the window open that the [padding](primary-placement.md#a-new-primarys-congestion-windows) has opened for the next failover, while CUBIC
+closes the window of an idle connection by default. A process without privileges may not be allowed CUBIC, and then selects Reno.
