@@ -2164,6 +2164,17 @@ components:
         lag_ms: { type: integer } # on a standby member
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
         conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
+        connection_count: { type: integer, minimum: 0 } # of clients
+        moves: { type: array, items: { $ref: "#/components/schemas/Move" } }
+
+    Move: # why a replica is the primary, or why it has recently sent clients to other members
+      type: object
+      additionalProperties: false
+      required: [replica, age_ms, reason]
+      properties:
+        replica: { type: string }
+        age_ms: { type: integer, minimum: 0 }
+        reason: { type: string } # continues a sentence that begins with the replica's name
 
     Health:
       type: object
@@ -2186,6 +2197,7 @@ components:
         problems: { type: array, items: { type: string } }
         warnings: { type: array, items: { type: string } }
         conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
+        moves: { type: array, items: { $ref: "#/components/schemas/Move" } } # the latest first
         replica: { $ref: "#/components/schemas/ReplicaStatus" }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,14 +85,7 @@ func printHealth(i *invocation, report cellStatus) {
 		i.printLine("Next step: %s", report.NextStep)
 		i.printLine("")
 	}
-	i.printRow("ENDPOINT", "NAME", "ROLE", "TERM", "APPLIED", "VERSION")
-	for _, replica := range report.Replicas {
-		if replica.ReplicaStatus == nil {
-			i.printRow(replica.Endpoint, "", "unreachable", "", "", "")
-		} else {
-			i.printRow(replica.Endpoint, replica.Name, replica.Role, replica.Term, replica.AppliedIndex, replica.Version)
-		}
-	}
+	printReplicas(i, report.Replicas)
 	i.printLine("")
 	if report.Primary == "" {
 		i.printLine("The cell is %s.", report.DescribeState())
@@ -109,5 +103,35 @@ func printHealth(i *invocation, report cellStatus) {
 	}
 	for _, warning := range report.Warnings {
 		i.printLine("- warning: %s", warning)
+	}
+	for _, move := range report.Moves {
+		age := time.Duration(move.AgeMs) * time.Millisecond
+		i.printLine("%s ago, %s %s.", age.Round(time.Second), move.Replica, move.Reason)
+	}
+}
+
+func printReplicas(i *invocation, replicas []health.Endpoint) {
+	var members []apijson.Member
+	if current := health.FindMostCurrent(health.GetAnswers(replicas)); current != nil {
+		members = current.Members
+	}
+	i.printRow("ENDPOINT", "NAME", "ROLE", "TERM", "APPLIED", "VERSION", "CONNECTIONS", "ZONE", "PARENT")
+	for _, replica := range replicas {
+		if replica.ReplicaStatus == nil {
+			i.printRow(replica.Endpoint, "", "unreachable", "", "", "", "", "", "")
+			continue
+		}
+		zone, parent := "", ""
+		for _, member := range members {
+			if member.Name != replica.Name {
+				continue
+			}
+			zone = member.Zone
+			if member.Subscription != nil {
+				parent = member.Parent
+			}
+		}
+		i.printRow(replica.Endpoint, replica.Name, replica.Role, replica.Term, replica.AppliedIndex, replica.Version,
+			replica.ConnectionCount, cmp.Or(zone, "-"), cmp.Or(parent, "-"))
 	}
 }

@@ -21,6 +21,7 @@ func (s *server) startFrontend() {
 	config.ObserveQueueDelay = func(delay time.Duration) { s.metrics.latency.RecordStage(latency.StageQueue, delay) }
 	config.Traffic, config.Entries = &s.traffic, &s.entries
 	config.ReportBacklog = func() { s.inbox.Put(node.Func((*node.Node).ReportConnectionBacklog)) }
+	config.Zone = s.config.Zone
 	s.service = frontend.NewService(config)
 }
 
@@ -64,6 +65,8 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
 	s.addConditions(status)
+	status.Moves = append(status.Moves, callNode(s, (*node.Node).ListClientMoves)...)
+	status.ConnectionCount = uint32(s.service.Statistics().Connections)
 	status.Version, status.IsSubscriber = version.String(), s.config.Role == RoleGateway
 	return status
 }

@@ -104,11 +104,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 
 	collectStandbyMetrics(sink, status)
-
-	for member, sentBytes := range c.server.mesh.ListSentBytes() {
-		sink.add(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to the member, snapshots included.",
-			float64(sentBytes), prometheus.Labels{"member": member})
-	}
+	c.server.collectTrafficMetrics(sink, status)
 	c.server.collectDiskMetrics(sink)
 
 	load := c.server.service.Statistics()

@@ -2,11 +2,14 @@ package server_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
@@ -49,5 +52,33 @@ func TestVoterWithTheHighestPriorityBecomesThePrimaryAfterItsRestart(t *testing.
 		time.Sleep(30 * time.Second)
 		primary, _ = cell.WaitUntilHealthy()
 		require.Equal(t, "r2", primary.Name)
+	})
+}
+
+func TestMetricsSeparateTheTrafficBetweenZones(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		zoneByName := map[string]string{"r1": "a", "r2": "a", "r3": "b"}
+		cell := servertest.Start(t, servertest.Options{
+			OnVirtualTime: true, Configure: func(config *server.Config) { config.Zone = zoneByName[config.Name] },
+		})
+		cell.WaitUntilHealthy()
+		source := cell.Replicas[0]
+		ctx := clock.WithReader(celltest.NewContext(t), source.Environment.ReadClock)
+		remote, err := client.New(ctx, client.Config{
+			Endpoints: []string{source.ClientAddress}, Dialer: source.Environment.Dial, Zone: "b", DisableDiscovery: true,
+		})
+		require.NoError(t, err)
+		defer remote.Abort()
+		celltest.PutFile(t, remote, "/file", strings.Repeat("x", 10_000))
+		_, err = remote.Get(ctx, "/file")
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second) // Every member has advertised its zone.
+
+		metrics, err := fetchMetrics(source)
+		require.NoError(t, err)
+		require.Regexp(t, `lockcell_client_bytes_total\{path="cross_zone"\} 20\d\d\d\n`, metrics)
+		require.Contains(t, metrics, `lockcell_client_bytes_total{path="same_zone"} 0`)
+		require.Contains(t, metrics, `lockcell_peer_sent_bytes_total{member="r2",path="same_zone"}`)
+		require.Contains(t, metrics, `lockcell_peer_sent_bytes_total{member="r3",path="cross_zone"}`)
 	})
 }

@@ -1,6 +1,11 @@
 package server
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/frontend"
+)
 
 // minZonedVoterCount is the size of the smallest cell that can survive the loss of a zone.
 const minZonedVoterCount = 3
@@ -22,5 +27,22 @@ func addZoneCondition(status *wire.ReplicaStatus) {
 				zone, count, len(zones), (len(zones)-1)/2)
 			return
 		}
+	}
+}
+
+// collectTrafficMetrics needs the zones of status.Members.
+func (s *server) collectTrafficMetrics(sink metricSink, status *wire.ReplicaStatus) {
+	zoneByName := map[string]string{}
+	for _, member := range status.Members {
+		zoneByName[member.Name] = member.Zone
+	}
+	for member, sentBytes := range s.mesh.ListSentBytes() {
+		path := frontend.GetZonePath(s.config.Zone, zoneByName[member])
+		sink.add(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to the member, snapshots included.",
+			float64(sentBytes), prometheus.Labels{"member": member, "path": path.String()})
+	}
+	for path, sizeBytes := range s.service.SumClientBytes() {
+		sink.add(prometheus.CounterValue, "client_bytes_total", "Bytes of the framed protocol's requests and responses.",
+			float64(sizeBytes), prometheus.Labels{"path": frontend.ZonePath(path).String()})
 	}
 }

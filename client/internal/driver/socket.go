@@ -34,6 +34,9 @@ const (
 )
 
 // buffers holds empty buffers, so that an idle socket needs none.
+// maxHelloZoneBytes keeps the hello within the size that a gateway accepts.
+const maxHelloZoneBytes = 128
+
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func acquireBuffer() *bytes.Buffer {
@@ -124,7 +127,11 @@ func (d *Driver) connect(
 	s.reader = bufio.NewReaderSize(stream, readBufferBytes)
 	stopClosing := context.AfterFunc(ctx, s.close)
 	hello := &wire.ServerHello{}
-	_ = framing.Write(stream, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // After an error, the read returns the gateway's reason for closing.
+	clientHello := &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}
+	if len(d.config.Zone) <= maxHelloZoneBytes {
+		clientHello.Zone = d.config.Zone
+	}
+	_ = framing.Write(stream, clientHello) // After an error, the read returns the gateway's reason for closing.
 	err = s.readMessage(hello)
 	if err == nil && (hello.Error == nil || hello.MemberDirectory != nil) && d.config.TLS == nil && !d.config.Insecure {
 		err = localuser.CheckServer(plain)

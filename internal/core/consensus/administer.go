@@ -227,6 +227,6 @@ func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {
 	if n.wouldReturnRole(successor) {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must have an intact state, and that of the named voter is damaged")
 	}
-	n.StartTransfer(successor)
+	n.StartTransfer(successor, "an operator's command required that")
 	return false, nil
 }

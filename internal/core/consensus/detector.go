@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -136,6 +138,8 @@ func (n *Node) suspectPrimary(cause string) {
 	}
 	n.options.Logger.Info("lost the primary", "primary", n.following.primary.Name, "cause", cause,
 		"silence", n.detector.GetSilence(n.awake))
+	n.election.reason = cmp.Or(n.election.reason,
+		fmt.Sprintf("was elected the primary after it had lost %s (%s)", n.following.primary.Name, cause))
 	n.following.primary = nil
 	n.election.times.Suspected = n.now
 }

@@ -57,6 +57,8 @@ type election struct {
 
 	// transferBackoff is from the transfer that has started this election.
 	transferBackoff time.Duration
+	// reason is the wire.Move.Reason of the winner, or "" after a start.
+	reason string
 
 	notBefore, campaignAt time.Duration
 	attemptCount          int
@@ -88,7 +90,7 @@ func (n *Node) deferCampaign() {
 func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
-	e.times, e.hasCrashHint, e.supersededID, e.transferBackoff = ElectionTimes{}, false, 0, 0
+	e.times, e.hasCrashHint, e.supersededID, e.transferBackoff, e.reason = ElectionTimes{}, false, 0, 0, ""
 }
 
 func (n *Node) enterTerm(term uint64) {

@@ -15,6 +15,8 @@ const maxReplicationDelay = 2 * time.Second
 
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
+	// reason is election.reason, and transferReason the argument of the latest StartTransfer.
+	reason, transferReason string
 	// administration is the operation whose step is being taken, or nil.
 	administration *Administration
 	lease          masterLease
@@ -104,7 +106,7 @@ func (n *Node) updateRole(isLeader bool) {
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
 		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
-		hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff},
+		hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff}, reason: n.election.reason,
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()

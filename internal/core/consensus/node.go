@@ -250,7 +250,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *peerwire.Pee
 			Incarnation: encoded.Incarnation, Superseded: encoded.Raft.Fences,
 		})
 	case raftpb.MsgTimeoutNow:
-		n.receiveTransfer(message, time.Duration(encoded.Raft.TransferBackoffNs))
+		n.receiveTransfer(message, encoded.Raft)
 	case logSuffixType:
 		n.receiveLogSuffix(message)
 	default: // No replica sends other types.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus/placement"
@@ -157,7 +158,9 @@ func (n *Node) maybeTransferToBetterVoter() {
 	}
 	hysteresis.RecordTransfer()
 	l.isPlacementTransfer = true
-	n.StartTransfer(successorID)
+	n.StartTransfer(successorID, fmt.Sprintf("%s; the estimated latency was %s there and %s here", cause,
+		n.location.survey.Estimate.Latency.Round(time.Millisecond),
+		successor.State.link.GetEstimate().Latency.Round(time.Millisecond)))
 }
 
 // hasBacklog reports whether the backup raftID is too far behind to complete a transfer.

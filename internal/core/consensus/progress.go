@@ -112,9 +112,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 		case raftpb.MsgVoteResp:
 			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.superseded.ListMessages()
 		case raftpb.MsgTimeoutNow:
-			if l := n.leadership; l != nil && l.isPlacementTransfer {
-				encoded.Raft.TransferBackoffNs = int64(l.hysteresis.Backoff)
-			}
+			n.describeTransfer(encoded.Raft)
 		default:
 			encoded.Raft.DiskTrust = n.rejoin.GetDiskTrust()
 		}

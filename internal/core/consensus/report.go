@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ const RemovedText = "the replica was removed from the cell: stop it, or run `loc
 func (n *Node) Status() *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
 		Name: n.options.Name, Role: n.getRole(), Primary: n.Primary(), Term: n.progress.term,
-		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
+		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(), Moves: n.listMoves(),
 	}
 	if n.NeedsConfirmation() || n.describeSupersededVoter() != "" {
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "disk_unconfirmed", "%s", status.Problem)
@@ -62,6 +63,15 @@ func (n *Node) Status() *wire.ReplicaStatus {
 			strings.Join(duplicates, ", "))
 	}
 	return status
+}
+
+// listMoves says why this replica is the primary, if it is.
+func (n *Node) listMoves() []*wire.Move {
+	if n.leadership == nil {
+		return nil
+	}
+	ageMs := uint64((n.now - n.leadership.times.Elected).Milliseconds())
+	return []*wire.Move{{AgeMs: ageMs, Reason: cmp.Or(n.leadership.reason, "was elected the primary")}}
 }
 
 // hasLostData reports whether member runs under a Raft ID that the membership lacks, as it does on an empty disk.

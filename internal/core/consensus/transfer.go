@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
 // Retire prepares a planned stop: the replica transfers the primary role and never campaigns again.
@@ -38,12 +41,13 @@ func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress r
 }
 
 // StartTransfer makes the primary transfer its role to successor, unless that is 0 or a transfer is in progress.
-func (n *Node) StartTransfer(successor uint64) {
+// The successor's status shows reason.
+func (n *Node) StartTransfer(successor uint64, reason string) {
 	l := n.leadership
 	if l.transferDeadline != 0 || successor == 0 {
 		return
 	}
-	l.lease.forfeited = true
+	l.lease.forfeited, l.transferReason = true, reason
 	l.transferDeadline = n.now + transferTimeout + n.getElectionTimeout()
 	n.raft.StartTransfer(successor)
 }
@@ -58,16 +62,27 @@ func (n *Node) continueTransfer() {
 		n.raft.AbortTransfer()
 	}
 	if n.election.retiring {
-		n.StartTransfer(n.chooseSuccessor())
+		n.StartTransfer(n.chooseSuccessor(), "it was stopping")
 	}
 }
 
-func (n *Node) receiveTransfer(message *raftpb.Message, backoff time.Duration) {
+// describeTransfer completes the message that starts the successor's campaign.
+func (n *Node) describeTransfer(encoded *peerwire.RaftMessage) {
+	if l := n.leadership; l != nil {
+		encoded.TransferReason = fmt.Sprintf("got the primary role from %s, because %s", n.options.Name, l.transferReason)
+		if l.isPlacementTransfer {
+			encoded.TransferBackoffNs = int64(l.hysteresis.Backoff)
+		}
+	}
+}
+
+func (n *Node) receiveTransfer(message *raftpb.Message, encoded *peerwire.RaftMessage) {
 	if !n.IsCaughtUp() || n.declinesCandidacy() || message.GetTerm() != n.progress.term {
 		return
 	}
 	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
-	n.election.promiseUntil, n.election.transferBackoff = n.now, backoff
+	n.election.promiseUntil, n.election.transferBackoff = n.now, time.Duration(encoded.TransferBackoffNs)
+	n.election.reason = cmp.Or(encoded.TransferReason, "got the primary role by a transfer")
 	n.raft.AcceptTransfer(message)
 	n.drainRaft()
 }

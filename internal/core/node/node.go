@@ -73,6 +73,7 @@ type Node struct {
 
 	directories directories
 	referrals   referralSchedule
+	clientMoves clientMoves
 
 	gateway *gateway.Gateway
 	router  *router.Router

@@ -22,30 +22,40 @@ type referralSchedule struct {
 	previousClientCount uint32
 }
 
-// flushReferrals compares the lower of this voter's last two counts with the higher of another's, so that a short
-// stall moves no client.
 func (n *Node) flushReferrals() {
-	s, core := &n.referrals, n.Core()
-	if core == nil {
-		return
-	}
-	if n.shedder.GetFraction() > 0 || (n.view.Lagging && s.previousClientCount > 0) {
+	s, moves := &n.referrals, &n.clientMoves
+	if fraction := n.shedder.GetFraction(); fraction > 0 {
+		moves.recordShedding(fraction, n.now)
 		s.slowUntil = n.now + slownessRetention
 	}
-	if n.now < s.periodEndsAt {
-		return
+	if n.view.Lagging && s.previousClientCount > 0 {
+		moves.laggedAt, s.slowUntil = n.now, n.now+slownessRetention
 	}
-	clientCount, isBackup := n.gateway.CountActiveClients(), n.view.Primary != "" && n.view.Primary != n.name
-	acceptsClients := n.now >= s.slowUntil && !n.view.Lagging && !n.isRetiring
-	core.SetClientLoad(max(clientCount, s.previousClientCount), acceptsClients)
-	var referrals []placement.Referral
-	if isBackup && n.now >= s.nextReferralAt && n.replica.ownConnectionCount >= minPacedConnectionCount &&
-		!defect.IsEnabled(defect.OmitReferrals) {
-		referrals = core.ComputeReferrals(min(clientCount, s.previousClientCount))
+	if n.now >= s.periodEndsAt {
+		clientCount := n.gateway.CountActiveClients()
+		n.gateway.BeginReferralPeriod(n.computeReferrals(clientCount))
+		s.periodEndsAt, s.previousClientCount = n.now+referralPeriod, clientCount
 	}
+}
+
+// computeReferrals compares the lower of this voter's last two counts with the higher of another's, so that a short
+// stall moves no client.
+func (n *Node) computeReferrals(clientCount uint32) []placement.Referral {
+	s, core := &n.referrals, n.Core()
+	if core == nil {
+		return nil
+	}
+	core.SetClientLoad(max(clientCount, s.previousClientCount), n.now >= s.slowUntil && !n.view.Lagging && !n.isRetiring)
+	if n.view.Primary == "" || n.view.Primary == n.name || n.now < s.nextReferralAt ||
+		n.replica.ownConnectionCount < minPacedConnectionCount || defect.IsEnabled(defect.OmitReferrals) {
+		return nil
+	}
+	referrals := core.ComputeReferrals(min(clientCount, s.previousClientCount))
 	if len(referrals) > 0 {
-		s.nextReferralAt = n.now + referralInterval
+		s.nextReferralAt, n.clientMoves.referredAt, n.clientMoves.referredFraction = n.now+referralInterval, n.now, 0
 	}
-	n.gateway.BeginReferralPeriod(referrals)
-	s.periodEndsAt, s.previousClientCount = n.now+referralPeriod, clientCount
+	for _, referral := range referrals {
+		n.clientMoves.referredFraction += referral.Fraction
+	}
+	return referrals
 }

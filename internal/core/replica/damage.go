@@ -83,7 +83,7 @@ func (c *Core) maybeTransferOverDamage() {
 		successorID := c.findIntactBackup()
 		// A backup reports its health only in a reply to a heartbeat that follows the first commit.
 		c.damage.lacksIntactPrimary = successorID == 0 && c.now-c.ElectionTimes().FirstCommit > c.SilenceTimeout()
-		c.StartTransfer(successorID)
+		c.StartTransfer(successorID, "its stored state was damaged")
 	}
 }
 

@@ -125,7 +125,7 @@ func (a *admin) ReadUsage(ctx context.Context) (system.Usage, error) {
 	}, errors.Join(goroutineError, heapError, storedError)
 }
 
-var sentBytesPattern = regexp.MustCompile(`lockcell_peer_sent_bytes_total\{member="([^"]+)"\} (\S+)`)
+var sentBytesPattern = regexp.MustCompile(`lockcell_peer_sent_bytes_total\{member="([^"]+)"[^}]*\} (\S+)`)
 
 func parseSentBytes(metrics string) map[string]uint64 {
 	bytesByPeer := map[string]uint64{}

@@ -72,6 +72,16 @@ type ReplicaStatus struct {
 	Conditions    []HealthCondition `json:"conditions"`
 	// LagMs is set on a standby member.
 	LagMs *uint64 `json:"lag_ms,omitempty"`
+
+	ConnectionCount uint32 `json:"connection_count"`
+	Moves           []Move `json:"moves,omitempty"`
+}
+
+// Move says why a replica is the primary, or why it has sent clients to other members.
+type Move struct {
+	Replica string `json:"replica"`
+	AgeMs   uint64 `json:"age_ms"`
+	Reason  string `json:"reason"`
 }
 
 // NewReplicaStatus converts the response to GetStatus, InitializeCell or Administer.
@@ -97,6 +107,10 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 	}
 	if standby := status.GetStandby(); standby != nil {
 		converted.LagMs = &standby.LagMs
+	}
+	converted.ConnectionCount = status.GetConnectionCount()
+	for _, move := range status.GetMoves() {
+		converted.Moves = append(converted.Moves, Move{status.GetName(), move.AgeMs, move.Reason})
 	}
 	if status.GetCellId() != 0 {
 		converted.CellID = formatHex(status.GetCellId())

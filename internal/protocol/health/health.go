@@ -58,6 +58,9 @@ type Report struct {
 	// Each of Conditions is also described in Problems or in Warnings.
 	Conditions []Condition `json:"conditions"`
 
+	// Moves are those of all replicas that have answered, the latest first.
+	Moves []apijson.Move `json:"moves,omitempty"`
+
 	// ranks has the rank of each of Problems.
 	ranks []problemRank
 }
@@ -123,8 +126,10 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 				endpoint.Endpoint, endpoint.CellID, current.Name, current.CellID)
 		default:
 			report.addReplica(endpoint.ReplicaStatus, current)
+			report.Moves = append(report.Moves, endpoint.Moves...)
 		}
 	}
+	slices.SortStableFunc(report.Moves, func(a, b apijson.Move) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
 	if primary != nil {
 		report.addMemberProblems(primary.Members, answers)
 	} else if report.State != StateUnavailable {

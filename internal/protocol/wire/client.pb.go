@@ -862,8 +862,10 @@ func (Administer_Action) EnumDescriptor() ([]byte, []int) {
 type ClientHello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The client's zone, for the gateway's metrics. It is optional, and the whole message has at most 256 bytes.
+	Zone          string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientHello) Reset() {
@@ -901,6 +903,13 @@ func (x *ClientHello) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *ClientHello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type ServerHello struct {
@@ -10732,7 +10741,11 @@ type ReplicaStatus struct {
 	// Set on a standby member.
 	Standby *StandbyStatus `protobuf:"bytes,31,opt,name=standby,proto3" json:"standby,omitempty"`
 	// The promotion that the member takes part in, or that has formed its cell.
-	Promotion     *Promotion `protobuf:"bytes,32,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	Promotion *Promotion `protobuf:"bytes,32,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// Client and HTTP connections.
+	ConnectionCount uint32 `protobuf:"varint,140,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// Why the replica is the primary, and why it has recently sent clients to other members.
+	Moves         []*Move `protobuf:"bytes,141,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10907,6 +10920,73 @@ func (x *ReplicaStatus) GetPromotion() *Promotion {
 	return nil
 }
 
+func (x *ReplicaStatus) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AgeMs uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// It continues a sentence that begins with the replica's name.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_client_proto_msgTypes[123]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[123]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{123}
+}
+
+func (x *Move) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Move) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // HealthCondition is a state in which a ready replica refuses requests, or which needs an operator.
 type HealthCondition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -10922,7 +11002,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[123]
+	mi := &file_client_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10934,7 +11014,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[123]
+	mi := &file_client_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10947,7 +11027,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{123}
+	return file_client_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -11011,7 +11091,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[124]
+	mi := &file_client_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11023,7 +11103,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[124]
+	mi := &file_client_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11036,7 +11116,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{124}
+	return file_client_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -11172,7 +11252,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[125]
+	mi := &file_client_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11184,7 +11264,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[125]
+	mi := &file_client_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11197,7 +11277,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{125}
+	return file_client_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -11245,7 +11325,7 @@ type AdministrativeChange_Argument struct {
 
 func (x *AdministrativeChange_Argument) Reset() {
 	*x = AdministrativeChange_Argument{}
-	mi := &file_client_proto_msgTypes[126]
+	mi := &file_client_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11257,7 +11337,7 @@ func (x *AdministrativeChange_Argument) String() string {
 func (*AdministrativeChange_Argument) ProtoMessage() {}
 
 func (x *AdministrativeChange_Argument) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[126]
+	mi := &file_client_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11291,9 +11371,10 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\vlockcell.v1\"8\n" +
+	"\fclient.proto\x12\vlockcell.v1\"L\n" +
 	"\vClientHello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\xb3\x02\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"\xb3\x02\n" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
@@ -12214,7 +12295,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xd3\x05\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xa9\x06\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -12240,7 +12321,12 @@ const file_client_proto_rawDesc = "" +
 	"generation\x18\x1e \x01(\x04R\n" +
 	"generation\x124\n" +
 	"\astandby\x18\x1f \x01(\v2\x1a.lockcell.v1.StandbyStatusR\astandby\x124\n" +
-	"\tpromotion\x18  \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\x98\x01\n" +
+	"\tpromotion\x18  \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\x12*\n" +
+	"\x10connection_count\x18\x8c\x01 \x01(\rR\x0fconnectionCount\x12(\n" +
+	"\x05moves\x18\x8d\x01 \x03(\v2\x11.lockcell.v1.MoveR\x05moves\"5\n" +
+	"\x04Move\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x98\x01\n" +
 	"\x0fHealthCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
@@ -12315,7 +12401,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                             // 0: lockcell.v1.Code
 	(LockMode)(0),                         // 1: lockcell.v1.LockMode
@@ -12453,10 +12539,11 @@ var file_client_proto_goTypes = []any{
 	(*SaveBackup)(nil),                    // 133: lockcell.v1.SaveBackup
 	(*BackupChunk)(nil),                   // 134: lockcell.v1.BackupChunk
 	(*ReplicaStatus)(nil),                 // 135: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),               // 136: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),                  // 137: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),                // 138: lockcell.v1.ElectionTiming
-	(*AdministrativeChange_Argument)(nil), // 139: lockcell.v1.AdministrativeChange.Argument
+	(*Move)(nil),                          // 136: lockcell.v1.Move
+	(*HealthCondition)(nil),               // 137: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),                  // 138: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),                // 139: lockcell.v1.ElectionTiming
+	(*AdministrativeChange_Argument)(nil), // 140: lockcell.v1.AdministrativeChange.Argument
 }
 var file_client_proto_depIdxs = []int32{
 	18,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -12578,7 +12665,7 @@ var file_client_proto_depIdxs = []int32{
 	29,  // 116: lockcell.v1.FileChange.to:type_name -> lockcell.v1.FileInfo
 	52,  // 117: lockcell.v1.HistoryRetentionList.retentions:type_name -> lockcell.v1.HistoryRetention
 	55,  // 118: lockcell.v1.AdministrativeChangeList.changes:type_name -> lockcell.v1.AdministrativeChange
-	139, // 119: lockcell.v1.AdministrativeChange.arguments:type_name -> lockcell.v1.AdministrativeChange.Argument
+	140, // 119: lockcell.v1.AdministrativeChange.arguments:type_name -> lockcell.v1.AdministrativeChange.Argument
 	63,  // 120: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
 	1,   // 121: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
 	20,  // 122: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
@@ -12630,17 +12717,18 @@ var file_client_proto_depIdxs = []int32{
 	132, // 168: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
 	132, // 169: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
 	132, // 170: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	137, // 171: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	138, // 172: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	136, // 173: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	138, // 171: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	139, // 172: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	137, // 173: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
 	128, // 174: lockcell.v1.ReplicaStatus.standby:type_name -> lockcell.v1.StandbyStatus
 	126, // 175: lockcell.v1.ReplicaStatus.promotion:type_name -> lockcell.v1.Promotion
-	2,   // 176: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	177, // [177:177] is the sub-list for method output_type
-	177, // [177:177] is the sub-list for method input_type
-	177, // [177:177] is the sub-list for extension type_name
-	177, // [177:177] is the sub-list for extension extendee
-	0,   // [0:177] is the sub-list for field type_name
+	136, // 176: lockcell.v1.ReplicaStatus.moves:type_name -> lockcell.v1.Move
+	2,   // 177: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	178, // [178:178] is the sub-list for method output_type
+	178, // [178:178] is the sub-list for method input_type
+	178, // [178:178] is the sub-list for extension type_name
+	178, // [178:178] is the sub-list for extension extendee
+	0,   // [0:178] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -12747,7 +12835,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      13,
-			NumMessages:   127,
+			NumMessages:   128,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

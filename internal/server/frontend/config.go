@@ -22,6 +22,8 @@ import (
 // Config configures a Service. Only Poller, Scheduler and WriteBackup are required.
 type Config struct {
 	gateway.Limits
+	// Zone is that of the member, or "".
+	Zone string
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
 	// limit allows, which is also the default.
 	MaxConnections int

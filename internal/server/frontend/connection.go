@@ -20,6 +20,7 @@ const (
 type connection struct {
 	client     gateway.Client
 	remoteHost string
+	zonePath   ZonePath
 	loop       *socketLoop
 	socket     *poller.Socket
 	// http2 is nil for the framed protocol.
@@ -79,6 +80,7 @@ func (c *connection) recordInput(sizeBytes int) {
 func (c *connection) handleFrame(frame []byte) {
 	l := c.loop
 	c.recordInput(len(frame))
+	c.countBytes(len(frame))
 	request, err := decodeRequest(frame)
 	if err != nil {
 		c.sendError(gateway.Origin{Tag: request.Tag}, err)
@@ -118,7 +120,9 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	if s := c.loop.service; reply.Timeline != nil {
 		reply.Response.Timing = s.config.Entries.SplitLatency(reply.Timeline, s.readClock()-reply.ArrivedAt)
 	}
+	queuedBytes := c.socket.QueuedBytes()
 	c.socket.Append(reply.Response)
+	c.countBytes(c.socket.QueuedBytes() - queuedBytes)
 	c.chargedBytes += reply.ChargedBytes
 	c.batch.AddReply(reply, c.loop.now)
 	if reply.Tag == 0 && reply.Response.Error != nil {

@@ -94,7 +94,7 @@ func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 	case c.client.Caller != nil && !c.client.Caller.GetOperator() && s.isVoterFull(s.GetHello()):
 		s.referClient(socket)
 	default:
-		c.hello = s.getSnapshot().hello
+		c.hello, c.zonePath = s.getSnapshot().hello, GetZonePath(s.config.Zone, hello.Zone)
 		return framing.Write(socket, c.hello.SelectUsable(c.client.Caller.GetOperator())) == nil
 	}
 	return false

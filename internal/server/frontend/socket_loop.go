@@ -30,6 +30,7 @@ type socketLoop struct {
 	readsStartedAt atomic.Pointer[time.Duration]
 	// unchargedBytes is the buffer memory that the Gateway does not count: partial frames and responses to other requests than reads.
 	unchargedBytes atomic.Int64
+	bytesByPath    [zonePathCount]atomic.Uint64
 	// needsPoll makes the next round look for ready sockets.
 	needsPoll atomic.Bool
 	// dueAt is the time at which a round is due without any input.

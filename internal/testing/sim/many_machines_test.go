@@ -101,6 +101,8 @@ func runKillsWithGatheredClients(s *simulation) {
 	f.measure(killCount / 2 * killInterval)
 	f.measurePackets(killCount / 2 * killInterval)
 	requireBalance(3)
+	s.requireTrue(slices.ContainsFunc(s.hosts, func(h *host) bool { return h.hasMovedClients("referred") }),
+		"a status names the referrals")
 	f.measure(12 * time.Second)
 	requireBalance(4)
 }

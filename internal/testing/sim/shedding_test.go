@@ -2,7 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
@@ -39,6 +43,12 @@ func (h *host) halveCPU() (repair func()) {
 	return func() { isRepaired = true }
 }
 
+func (h *host) hasMovedClients(reason string) bool {
+	return slices.ContainsFunc(h.process.node.ListClientMoves(), func(move *wire.Move) bool {
+		return strings.Contains(move.Reason, reason)
+	})
+}
+
 func (f *fleet) countActiveClients(member *host) (clientCount int) {
 	for _, c := range f.clients {
 		if c.pool.ActiveAddress() == member.name {
@@ -68,6 +78,7 @@ func runSlowMember(gatewayCount int) func(*simulation) {
 		f.measure(sheddingAdaptationTime)
 		_, p99 := f.measure(2 * time.Second)
 		s.requireWithin(2*normalP99, p99, "the p99 beside a slow member")
+		s.requireTrue(slow.hasMovedClients("much slower"), "the status of the slow member says why its clients left")
 
 		repair()
 		f.measure(sheddingRecoveryTime)

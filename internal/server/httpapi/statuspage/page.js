@@ -42,18 +42,42 @@ async function renderMembers(_, health) {
     }),
     createSection(
       "Members",
-      createTable(health.members, {
+      createTable(orderAsTree(health.members), {
         "Name": (member) => member.name,
         "Role": (member) => getMemberRole(member, health.primary),
+        ...(health.members.some((member) => member.zone) && { "Zone": (member) => member.zone ?? "" }),
+        ...(health.members.some((member) => member.parent) && { "Parent": (member) => member.parent ?? "" }),
         "State": (member) => createBadge(severityByState[member.state], member.state.replace("_", " ")),
         "Lag (entries)": (member) => (member.reachable ? member.lag_entries : ""),
         "Peer address": (member) => member.peer_address,
       }),
-      createNote("This page has the conditions of the cell, the primary and this replica. 'lockcell status' also has those of the other replicas."),
+      createNote("This page has the conditions and moves of the cell, the primary and this replica. 'lockcell status' also has those of the other replicas."),
     ),
+    createMoves(health.moves),
     usage,
     quotas,
   ];
+}
+
+// Each gateway-only member follows its parent. The records of the parents can be outdated, and so form a cycle.
+function orderAsTree(members) {
+  const ordered = new Set();
+  const addSubtree = (root) => {
+    if (!ordered.has(root)) {
+      ordered.add(root);
+      members.filter((member) => member.parent === root.name).forEach(addSubtree);
+    }
+  };
+  [...members.filter((member) => !member.parent), ...members].forEach(addSubtree);
+  return [...ordered];
+}
+
+function createMoves(moves) {
+  return moves ? createSection("Moves of the primary role and of clients", createTable(moves, {
+    "Age": (move) => formatSeconds(move.age_ms),
+    "Member": (move) => move.replica,
+    "Reason": (move) => move.reason,
+  })) : "";
 }
 
 const severityByState = {
