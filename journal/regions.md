@@ -20,3 +20,6 @@ so such a write delays the entries behind it for several round trips. CUBIC send
 
 A connection keeps BBR until it has carried commands or entries. Until then, BBR keeps the window open that the [padding](primary-placement.md#a-new-primarys-congestion-windows) has opened for the next failover, while CUBIC
 closes the window of an idle connection by default. A process without privileges may not be allowed CUBIC, and then selects Reno.
+
+The first send window of a connection was 128 KiB at any distance. Four of those overflowed the queue of a slow link when a load grew gradually, and one seed of `write backlog of a fleet` then failed.
+It is now 64 KiB, plus 32 KiB for each 4 ms of the round trip. In 16 seeds of that scenario, the backups lost their primary 5 times instead of 14.

@@ -7,9 +7,11 @@ import (
 
 const (
 	// FullFrameBytes is the most that one frame takes from the lanes.
-	FullFrameBytes     = 32 << 10
-	initialWindowBytes = 4 * FullFrameBytes
-	maxWindowBytes     = 1 << 20
+	FullFrameBytes = 32 << 10
+	maxWindowBytes = 1 << 20
+	// Until the capacity is known, the window has two frames, and one more for each initialFrameTime of the round trip.
+	// A load that grows gradually sends no full frames, so the windows of four backups must fit the queue of a slow link.
+	initialFrameTime = 4 * time.Millisecond
 	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
 	// silence timeout.
 	maxQueueDelay = 25 * time.Millisecond
@@ -57,10 +59,11 @@ type sentFrame struct {
 
 // getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
 func (w *SendWindow) getAvailableBytes(queueDelay time.Duration) int {
-	windowBytes := initialWindowBytes
+	frameCount := 2 + w.minRoundTrip/initialFrameTime
 	if w.frameTime > 0 {
-		windowBytes = FullFrameBytes * int(min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/FullFrameBytes))
+		frameCount = max((w.minRoundTrip+queueDelay)/w.frameTime, 1)
 	}
+	windowBytes := FullFrameBytes * int(min(frameCount, maxWindowBytes/FullFrameBytes))
 	if availableBytes := windowBytes - w.unacknowledgedBytes; availableBytes > 0 {
 		return max(availableBytes, 2*FullFrameBytes)
 	}
