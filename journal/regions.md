@@ -23,3 +23,9 @@ closes the window of an idle connection by default. A process without privileges
 
 The first send window of a connection was 128 KiB at any distance. Four of those overflowed the queue of a slow link when a load grew gradually, and one seed of `write backlog of a fleet` then failed.
 It is now 64 KiB, plus 32 KiB for each 4 ms of the round trip. In 16 seeds of that scenario, the backups lost their primary 5 times instead of 14.
+
+## Elections
+
+An election waited 17 ms for the voter of the third region, whose status needs 70 ms. An [earlier attempt](primary-placement.md#what-went-wrong) to skip that wait had tripled the simulated p99 under kills.
+The cause was in the simulator: its crash hints crossed regions without delay, and so overtook the primary's last appends. Two candidates then saw outdated logs, and split the vote.
+With a hint that follows the data, the skip lowered the median election from 59 to 43 ms on real processes.

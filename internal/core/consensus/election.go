@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
+	"github.com/rookline/lockcell/internal/core/topology/distance"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -121,10 +122,7 @@ func (n *Node) maybeCampaign() {
 		e.majoritySince = n.now
 	}
 	start := e.majoritySince
-	lastPrimary := n.following.lastPrimary
-	if n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
-		return electors.Contains(raftID) || lastPrimary != nil && lastPrimary.RaftID == raftID
-	}) > 0 {
+	if n.awaitsAbsentVoter(electors) {
 		start += candidateGrace + n.detector.RoundTrip()/2
 	}
 	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
@@ -140,6 +138,25 @@ func (n *Node) maybeCampaign() {
 		}
 	}
 	n.campaign(electors)
+}
+
+// awaitsAbsentVoter reports whether a voter other than the last primary is no elector yet, and could be a better
+// candidate. One that is farther away than all electors is not.
+func (n *Node) awaitsAbsentVoter(electors electorate.Set) bool {
+	getDistance := func(raftID uint64) distance.Distance {
+		if voter := n.directory.FindPeer(raftID); voter != nil {
+			return n.Distances().GetDistance(voter.Name)
+		}
+		return distance.InZone
+	}
+	maxDistance, lastPrimary := distance.Remote, n.following.lastPrimary
+	for _, member := range electors {
+		maxDistance = max(maxDistance, getDistance(member.RaftID))
+	}
+	return n.configuration.Voters.CountAbsent(func(raftID uint64) bool {
+		return electors.Contains(raftID) || lastPrimary != nil && lastPrimary.RaftID == raftID ||
+			getDistance(raftID) > maxDistance
+	}) > 0
 }
 
 // getCandidateRank orders the caught-up electors first, then the other verified ones, then the rest.

@@ -118,7 +118,11 @@ func (h *host) killWithoutSync() {
 	}
 	h.endProcess()
 	for _, peer := range s.listAllHosts() {
-		s.schedule(nil, s.network.drawDelay(), func() { peer.reportPeerDown(h) })
+		delay := s.network.drawDelay()
+		if s.keepsMessageOrder { // The end of a connection then follows its data on a distant link too.
+			delay += s.getZoneDelay(&h.link, &peer.link)
+		}
+		s.schedule(nil, delay, func() { peer.reportPeerDown(h) })
 	}
 }
 
