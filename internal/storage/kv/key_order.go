@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,9 @@ const (
 	// scansPerSort is about how many scans of a partition cost as much as sorting it.
 	scansPerSort = 16
 	keyWordBytes = 8
+	// Fewer keys than minRadixSortCount are sorted faster by comparisons.
+	minRadixSortCount = 64
+	digitBits         = 8
 )
 
 // sortedKey is the key of the record at position. word holds wordLength of its bytes.
@@ -29,6 +33,40 @@ func compareWords(a, b sortedKey) int {
 	return int(a.wordLength) - int(b.wordLength)
 }
 
+// sortByWords gives keys the order of compareWords. It is a radix sort in place, from the highest bit that differs.
+func sortByWords(keys []sortedKey) {
+	var differingBits uint64
+	for _, key := range keys {
+		differingBits |= key.word ^ keys[0].word
+	}
+	if len(keys) < minRadixSortCount || differingBits == 0 {
+		slices.SortFunc(keys, compareWords)
+		return
+	}
+	shift := max(bits.Len64(differingBits)-digitBits, 0)
+	// The keys with a digit belong before its element of ends, and those before its element of nexts are in place.
+	var nexts, ends [1 << digitBits]uint32
+	for _, key := range keys {
+		ends[uint8(key.word>>shift)]++
+	}
+	for digit := 1; digit < len(ends); digit++ {
+		nexts[digit], ends[digit] = ends[digit-1], ends[digit-1]+ends[digit]
+	}
+	var start uint32
+	for digit, end := range &ends {
+		for nexts[digit] < end {
+			key := &keys[nexts[digit]]
+			next := &nexts[uint8(key.word>>shift)]
+			*key, keys[*next] = keys[*next], *key
+			*next++
+		}
+		if end-start > 1 {
+			sortByWords(keys[start:end])
+		}
+		start = end
+	}
+}
+
 func (d *delta) prefetchSortedKey(key sortedKey) { d.prefetchKey(key.position) }
 
 // sortKeys sorts distinct keys that are equal before offset. It reads each key once for every word that it has to
@@ -41,7 +79,7 @@ func (d *delta) sortKeys(keys []sortedKey, offset int) {
 		keys[index].word = binary.BigEndian.Uint64(word[:])
 		index++
 	})
-	slices.SortFunc(keys, compareWords)
+	sortByWords(keys)
 	for start, end := 0, 1; start < len(keys); start, end = end, end+1 {
 		for end < len(keys) && compareWords(keys[start], keys[end]) == 0 {
 			end++
