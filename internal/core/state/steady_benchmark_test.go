@@ -267,6 +267,7 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	b.ReportMetric(float64(rounds.entryBytes)/1e6/steadyDuration.Seconds(), "log-MB/s")
 	b.ReportMetric(applyTime.Seconds()*1e6/float64(rounds.commandCount), "us/command")
 	b.ReportMetric(readTime.Seconds()*1e6/float64(max(readCount, rounds.roundCount)), "us/read")
+	b.ReportMetric(applyTimes[len(applyTimes)*99/100].Seconds()*1e3, "p99-apply-ms")
 	b.ReportMetric(applyTimes[len(applyTimes)-1].Seconds()*1e3, "max-apply-ms")
 }
 
