@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/filehistory"
@@ -26,6 +27,9 @@ func (m *Machine) EstimateSizeBytes() uint64 {
 func (m *Machine) HasLongFileHistory(path string) bool { return m.fileHistory.HasManySegments(path) }
 
 func (m *Machine) readFileHistory(r *wire.Request, caller *logwire.Caller) (response *wire.Response, err error) {
+	if damage := m.Damage(); errors.Is(damage, filehistory.ErrDamaged) {
+		return nil, damage
+	}
 	var nowUnixUs int64
 	if getWallTime := m.getWallTime.Load(); getWallTime != nil {
 		nowUnixUs = (*getWallTime)().UnixMicro()

@@ -3,9 +3,12 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -238,9 +241,35 @@ func TestScrubFindsEachLostRecordOfADeletion(t *testing.T) {
 		batch := damaged.NewBatch()
 		batch.Delete(key)
 		require.NoError(t, batch.Commit(0))
-		require.ErrorIs(t, VerifyRecords(damaged, ignoreRecord), kv.ErrCorrupt, "%q", key)
+		opened := openHarness(t, damaged, h.tx.Bounds)
+		err := opened.VerifyRecords(ignoreRecord)
+		require.ErrorIs(t, err, kv.ErrCorrupt, "%q", key)
+		require.NotErrorIs(t, err, kv.ErrInconsistent, "mutations stay possible")
+		require.Equal(t, "unavailable", opened.readRevision("/a/file", h.Position().Revision-1))
 		return nil
 	}))
+}
+
+func TestPastReadsAreExactDuringEvictions(t *testing.T) {
+	t.Parallel()
+	h := newTimedHarness(t)
+	h.requireSuccess(newRequest(&wire.SetHistoryRetention{Path: "/", MaxBytes: new(uint64(4096))}))
+	write := func() { h.putAtTime("/a/file", fmt.Sprint(h.Position().Revision+1), 0) }
+	write()
+	first := h.Position().Revision
+	var reader sync.WaitGroup
+	var isDone atomic.Bool
+	reader.Go(func() {
+		for age := uint64(0); !isDone.Load(); age++ {
+			revision := max(h.Position().Revision-age%40, first)
+			assert.Contains(t, []string{fmt.Sprint(revision), "history_compacted"}, h.readRevision("/a/file", revision))
+		}
+	})
+	for range 500 {
+		write()
+	}
+	isDone.Store(true)
+	reader.Wait()
 }
 
 func TestAdministrativeHistoryKeepsTheNewestExecutedChanges(t *testing.T) {

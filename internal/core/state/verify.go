@@ -46,10 +46,10 @@ func (v *Verifier) AddRecord(key, value []byte) error {
 		v.fileCount += codec.EncodeBool(kind == codec.KindFileInfo)
 		return err
 	case kind == codec.KindFileChange:
-		return v.history.AddChangeRecord(key, value)
+		v.history.AddChangeRecord(key, value)
 	case kind == codec.KindHistoryIndex:
 		v.sums.Add(kind, codec.HashRecord(key, value))
-		return v.history.AddIndexRecord(key, value)
+		v.history.AddIndexRecord(key, value)
 	default:
 		v.sums.Add(kind, codec.HashRecord(key, value))
 	}

@@ -2,11 +2,17 @@ package filehistory
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
+
+// ErrDamaged is the corruption that a Verifier finds. It changes no result of a mutation, but a past read may not
+// notice it.
+var ErrDamaged = errors.New("the history is damaged")
 
 // Verifier compares the records of KindFileChange with their segments. The zero value is ready for use.
 type Verifier struct {
@@ -14,10 +20,16 @@ type Verifier struct {
 	sumBySegmentID map[uint64]codec.RecordHash
 	// lastDeletionKey, unless it is empty, is that of a later record.
 	lastDeletionKey []byte
+	// err is the first corruption. It waits for Finish, so that it hides none of the other records.
+	err error
 }
 
 // AddChangeRecord takes the records of KindFileChange, in order.
-func (v *Verifier) AddChangeRecord(key, value []byte) error {
+func (v *Verifier) AddChangeRecord(key, value []byte) {
+	v.err = cmp.Or(v.err, v.verifyChangeRecord(key, value))
+}
+
+func (v *Verifier) verifyChangeRecord(key, value []byte) error {
 	_, content, err := decodeSealedFields(key, value)
 	if err != nil {
 		return err
@@ -63,27 +75,26 @@ func TrimContent(key, value []byte) []byte {
 }
 
 // AddIndexRecord takes a record of KindHistoryIndex, after all those of KindFileChange.
-func (v *Verifier) AddIndexRecord(key, value []byte) error {
+func (v *Verifier) AddIndexRecord(key, value []byte) {
 	if len(key) < indexPrefixBytes || key[1] != segmentTag {
-		return nil
+		return
 	}
 	record := codec.NewDecoder(value)
 	s, _ := decodeSegment(key, &record)
-	sum := v.sumBySegmentID[s.id]
-	delete(v.sumBySegmentID, s.id)
-	if sum != s.hashSum && !s.isPurged {
-		// The index record may be the wrong one.
-		return fmt.Errorf("%w: segment %d of the file history has digest %08x, expected %08x", kv.ErrInconsistent, s.id,
-			sum, s.hashSum)
+	if sum := v.sumBySegmentID[s.id]; sum != s.hashSum && !s.isPurged && v.err == nil {
+		v.err = fmt.Errorf("%w: segment %d has digest %08x, expected %08x", kv.ErrCorrupt, s.id, sum, s.hashSum)
 	}
-	return nil
+	delete(v.sumBySegmentID, s.id)
 }
 
-// Finish follows the last record.
+// Finish follows the last record. Its error wraps ErrDamaged and kv.ErrCorrupt.
 func (v *Verifier) Finish() error {
-	if len(v.sumBySegmentID) > 0 {
-		return fmt.Errorf("%w: %d segments of the file history have no index record", kv.ErrInconsistent,
-			len(v.sumBySegmentID))
+	err := cmp.Or(v.err, v.checkNoDeletionIsExpected())
+	if err == nil && len(v.sumBySegmentID) > 0 {
+		err = fmt.Errorf("%w: %d segments have no index record", kv.ErrCorrupt, len(v.sumBySegmentID))
 	}
-	return v.checkNoDeletionIsExpected()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
 }
