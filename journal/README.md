@@ -138,6 +138,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [planner-rounds](planner-rounds.md): One round of the planner makes many commands. **Partly superseded** by [million-shards](million-shards.md).
 - [million-shards](million-shards.md): Where the time of a group of a million shards goes on a real cell.
 - [mass-expiry](mass-expiry.md): The primary sizes the slices of a backlog of expiries, and awaited locks go first.
+- [mass-takeover](mass-takeover.md): What a moved shard costs a gateway, and why bulk work pauses for the lag of the appliers.
 - [failure-schedules](failure-schedules.md): Random schedules of faults compare failure policies.
 - [failure-backoff](failure-backoff.md): Backoffs replace the rules that blamed a worker or a shard.
 - [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.

@@ -1,0 +1,85 @@
+# A mass takeover on the gateways
+
+**Problem.** In `zone-loss` on separate machines, 327,000 shards and 83,000 sessions moved beside 70,000 requests a second. The p99 was 6,738 ms, and 44,085 takeovers
+were later than P5 allows ([tree-at-scale](tree-at-scale.md)). Each 4-core gateway had 1.5 idle cores before the loss, and spent 0.8 more in user code for 16 s, or about 40 µs for each shard.
+Once the appliers were behind, the gateways shed clients, whose watches resumed elsewhere, and the primary withdrew the credit.
+
+**Method.** A *replay* applies a recorded log to a data directory and passes its events to a gateway's watch history. The log has 1,000,000 shards on 50,000 workers, of which a third crash with
+renewals that are spread over 4 s. A *slow drill* has three voters, three gateways that run for 4 of every 10 ms, 300,000 shards on 15,000 workers and 4,400 requests a second, on 12 cores.
+Other programs kept the machine busy.
+
+## What a shard costs
+
+These are µs of CPU for each moved shard, as the median of three alternating replays. The limit counts 100 ns for each record that misses the cache, and 5 ns for each flushed byte.
+
+| Work of every member | Before | After | Limit | What the limit counts |
+|---|---|---|---|---|
+| Apply the preparation | 3.8 | 3.4 | 1.0 | Ten records: lock, path, index, two claims, two sessions, two workers, block |
+| Apply the worker's report | 1.5 | 1.4 | 0.3 | The block, and a share of the session and its result |
+| Apply the expiry | 5.5 | 4.5 | 1.3 | The same ten, and the lock history |
+| Publish five events | 2.5 | 1.0 | 0.3 | A hash and a lookup each |
+| Flush, clean and collect | 8.1 | 5.0 | 2.0 | 400 bytes |
+| All | 21.7 | 15.4 | 4.9 | |
+| Allocated bytes | 3,190 | 1,460 | | |
+| A first assignment, in all | 6.0 | 3.7 | 1.5 | |
+
+The replay has no sockets and no resumed watches, and its log is from the new planner. Those parts were about half of a real gateway's cost, and the first two changes below remove most of them.
+
+## Changes
+
+| Change | What it gains by itself |
+|---|---|
+| **Survivors get their shards in runs.** A receiver took shards up to its share, but the share grew by one at a time while the crash became known over 4 s. It is now estimated from the overdue renewals, and workers that have renewed since the crash come first | In `TestMassCrashWithSpreadRenewalsNeedsFewMessages`, 8,000 shards need 4,592 messages instead of 17,595, and no preparation goes to a crashed worker instead of 1,630. A drill had 27,000 reports for 100,000 shards instead of 50,000 |
+| **Events stay encoded until a watch matches them,** and format 6 stores differences and shared directories | About 4.5 µs of the replay, and half of its allocations. The history in memory held 76,000 events, under 1 s of a takeover, so a gateway read up to 700,000 events a second back from its store for the watches that moved to it. It now holds about 500,000, and in the slow drill no gateway reads any back. The progress notifications that follow the bytes of events are rarer in the same proportion as the bytes |
+| A worker is removed without a lookup, and its path is formatted once for a run | About 0.6 µs |
+| The flush sorts its keys by radix | 1.0 µs |
+| **Bulk work pauses for the clients' mean apply lag** | See below |
+| A second slice can follow an unapplied one after 12 ms, and the planner's commands grow with their round trip | Not measured alone. With a commit of 20 ms, one slice of 850 shards or one command of 512 at a time cannot exceed 25,000 to 33,000 shards a second |
+
+## Pacing
+
+Each member reports by how much the wait of its oldest unapplied entry exceeds 10 ms, up to 40 ms, times its connections. The sum travels up the tree with the other loads, at once if it changes by 5 ms.
+The primary pauses for the mean before each slice of expiries and each command of a planner with a backlog. That replaces the wait for the slowest backup.
+
+The simulation chose the gain. Its six gateways need three times as long as the voters for an expiry, and their share of the work takes 1.65 s:
+
+| Pause | The primary finishes after, s | p99 in each 250 ms, ms |
+|---|---|---|
+| None, as before | 1 | 145, 379, 556, 719, and the gateways are still behind |
+| A third of the lag | 2 | 135-200 |
+| Half of it | 2 | 116-144 |
+| **All of it**, up to 50 ms | 2 | 81-107 |
+| Twice, up to 50 ms | 2 | 70-86 |
+
+The limit of 40 ms keeps P5: a few gateways that cannot keep up add only their part of it, and if all are late, a slice still follows every 52 ms. With one slow backup and no gateways, the
+worst p99 was 161 ms before and 132-135 after, until that backup had shed its clients. A slow backup without clients now delays no slice. Once it is 400 ms behind it counts as lagging, and
+loses the next election to the majority, for which every third slice still waits.
+
+Rejected without building them:
+
+- **A window of unapplied slices** adapts by itself, but its size must follow the round trip through the tree, and every member would acknowledge every slice.
+- **The median of the shedding delays** is 700 ms old by design, and a takeover lasts about 4 s.
+- **No weight for a member that sheds.** When all gateways slow down together, all of them shed until the median has followed, and nothing would be paced.
+
+## The sessions that were lost while the workers stopped
+
+All 14 were on one generator, which lost 1.9 of its 4 cores to steal and needed 54 s to close its workers, against 7 s for the others. The cell was then nearly idle. Its last 26 workers inherited the group, up to 32,768
+shards each, and one process ran their handlers. Here, with 600,000 shards and one of 13 worker processes on 12-50% of two cores, that process grew to 4.4 GB, needed 115 s, and lost 395 sessions.
+
+That is an effect of the emulation: that process had up to 600,000 handlers and 460 clients for each core that it got, and a real worker has at most 32,768 and one. Eight workers with 25,000
+shards each, in two processes that shared two cores with their cell, started and closed with no session in jeopardy.
+
+The drill now limits each worker to four shares before they close. The same run then took 21 s and lost no session. 77 were still in jeopardy, 4 s after the 7 s in which that process had a quarter of a core.
+A real fleet has the same remedy, `WithMaxShardsPerWorker`.
+
+My first guess was that renewals waited behind closes in the cell. They did not in that run, but they could have: the window of a gateway's releases counted requests, so it admitted 25,000 shards, and
+24 gateways could put seconds of work in front of a renewal. It now counts shards, and admits about 1,000.
+
+The three transfers of the primary role in those runs all left a voter with a `cpu_slowdown` of 1.7 to 2.5, and none was during a takeover. That is the rule of [primary-placement](primary-placement.md).
+
+## Not built
+
+- **One record for each receiver.** A shard has three keys, which two flushes sort and write. Storing the preparation in the waiter's claim would save about 2 µs of the flush, and none of the applier.
+  A record for a block of shards would be rewritten for each of them, because a worker's shards are far apart.
+- **An estimate of the whole crash from its first 2 s** would halve the messages again. It overestimates the crash of one process with many workers, whose shards would then move twice.
+- **Concurrent pages for a router.** With reads of 45 ms, a table of a million shards takes about a minute to load.
