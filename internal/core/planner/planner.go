@@ -52,7 +52,7 @@ type Planner struct {
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
 	clear(p.sentEpochs)
-	position, budget := machine.Position(), MaxAssignmentsPerPlan+p.extraBudget
+	position, budget, hasRevocations := machine.Position(), MaxAssignmentsPerPlan+p.extraBudget, false
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]
@@ -70,11 +70,13 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 			requests = append(requests, &wire.Request{Operation: &wire.Request_AssignShards{
 				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: current.Epoch, Assignments: g.unsent[:count]},
 			}})
+			hasRevocations = hasRevocations || g.unsent[count-1].Action == wire.ShardAssignment_REVOKE
 			g.unsent, g.sentEpoch, budget = g.unsent[count:], current.Epoch, budget-count
 			p.sentEpochs[g.Path] = current.Epoch
 		}
 	}
-	p.hasBacklog = budget <= p.extraBudget
+	// A revoked shard is unserved until its release has been applied, so revocations must not outrun the releases.
+	p.hasBacklog = budget <= p.extraBudget && !hasRevocations
 	return requests
 }
 
@@ -120,7 +122,8 @@ func (p *Planner) AreRequestsApplied() bool {
 	})
 }
 
-// HasBacklog reports whether the last call of Plan made at least MaxAssignmentsPerPlan assignments.
+// HasBacklog reports whether the last call of Plan made at least MaxAssignmentsPerPlan assignments, none of which
+// ended a prepared move.
 func (p *Planner) HasBacklog() bool { return p.hasBacklog }
 
 // updateGroups makes p.groups hold exactly the groups of p.versions. It replaces the copy of a group that has shrunk,

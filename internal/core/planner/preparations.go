@@ -72,22 +72,29 @@ type preparedShard struct {
 	index   uint32
 }
 
-// maxRevocationsPerRound leaves further prepared shards to later rounds. A revoked shard is unserved until its release
-// has been applied, so more would only wait in the cell's queues.
-const maxRevocationsPerRound = 1024
+// minRevocationLimit applies to the round of a small group. Further prepared shards are left to later rounds.
+const minRevocationLimit = 1024
+
+// visitsPerRevocation raises that limit with the workers and the flagged shards, which a round visits. Otherwise a
+// backlog of prepared shards would slow the rounds, and thus increase itself. See journal/fleet-replacement.md.
+const visitsPerRevocation = 8
 
 // revokePrepared proceeds by owner, so that one request can release all the shards of each.
 func (r *round) revokePrepared(prepared []preparedShard) {
-	if len(prepared) > maxRevocationsPerRound {
+	if len(prepared) > MaxAssignmentsPerPlan {
 		slices.SortFunc(prepared, func(a, b preparedShard) int {
 			return cmp.Or(cmp.Compare(a.ownerID, b.ownerID), cmp.Compare(a.index, b.index))
 		})
 	}
+	limit := max(minRevocationLimit, (len(r.workers)+len(r.flaggedIndexes))/visitsPerRevocation)
 	for position, s := range prepared {
-		if position < maxRevocationsPerRound && r.budget > 0 {
-			r.addAssignment(&wire.ShardAssignment{
-				Index: s.index, SessionId: r.getShard(s.index).Successor, Action: wire.ShardAssignment_REVOKE,
+		if position < limit && r.budget > 0 {
+			revoked := r.getShard(s.index)
+			r.revocations = append(r.revocations, &wire.ShardAssignment{
+				Index: s.index, SessionId: revoked.Successor, Sequencer: revoked.Sequencer,
+				Action: wire.ShardAssignment_REVOKE,
 			})
+			r.budget--
 		}
 		r.decided.add(s.index)
 	}

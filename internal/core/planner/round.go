@@ -18,6 +18,8 @@ type round struct {
 	// These hold group.flagged and group.irregular in order.
 	flaggedIndexes, irregularIndexes []uint32
 	assignments                      []*wire.ShardAssignment
+	// revocations end the prepared moves. They follow the other assignments, because Plan paces them.
+	revocations []*wire.ShardAssignment
 	// The round may make budget more assignments, start moveBudget more moves and add claimBudget more claims.
 	budget, moveBudget, claimBudget int
 	// failedShardCount counts the shards for which hasFailed is true.
@@ -44,7 +46,7 @@ func planRound(g *group, minBudget int) []*wire.ShardAssignment {
 			groupByReceiver(r.assignments[stepStart:])
 		}
 	}
-	return r.assignments
+	return append(r.assignments, r.revocations...)
 }
 
 // groupByReceiver puts the assignments of each worker into one command, if they need several commands in all. The
