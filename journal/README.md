@@ -140,6 +140,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [mass-expiry](mass-expiry.md): The primary sizes the slices of a backlog of expiries, and awaited locks go first.
 - [mass-takeover](mass-takeover.md): What a moved shard costs a gateway, and why bulk work pauses for the lag of the appliers.
 - [failure-schedules](failure-schedules.md): Random schedules of faults compare failure policies.
+- [fleet-replacement](fleet-replacement.md): The revocations of a round grow with its cost, so a backlog cannot increase itself.
 - [failure-backoff](failure-backoff.md): Backoffs replace the rules that blamed a worker or a shard.
 - [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
