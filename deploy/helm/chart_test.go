@@ -38,13 +38,16 @@ var installedValues = []string{
 func TestInvalidValuesAreRefused(t *testing.T) {
 	helm := celltest.FindProgram(t, "helm")
 	for values, expected := range map[string]string{
-		"voters.count=4":                 "/voters/count",
-		"voters.cpu=2":                   "'cpu' not allowed",
-		"voters.coreCount=500m":          "/voters/coreCount",
-		"zones={a,a}":                    "/zones",
-		"gateways.minCount=17":           "gateways.minCount is 17, expected at most gateways.maxCount, 16",
-		"gateways.maxCount=201":          "expected at most 200 in total",
-		"backup.schedules[0].name=../up": "/backup/schedules/0/name",
+		"voters.count=4":        "/voters/count",
+		"voters.cpu=2":          "'cpu' not allowed",
+		"voters.coreCount=500m": "/voters/coreCount",
+		"zones={a,a}":           "/zones",
+		"gateways.minCount=17":  "gateways.minCount is 17, expected at most gateways.maxCount, 16",
+		"gateways.maxCount=201": "expected at most 200 in total",
+		"standbyOf=a:7601":      "/standbyOf",
+		"standbyOf=a=a:7601":    "standbyOf excludes gateways.enabled",
+		"gateways.enabled=false,standbyOf=cell-voter-1=a:7601": "standbyOf lists cell-voter-1",
+		"backup.schedules[0].name=../up":                       "/backup/schedules/0/name",
 	} {
 		_, err := tryProgram(t, "", helm, "template", release, "lockcell", "--set=gateways.enabled=true,"+values)
 		require.ErrorContains(t, err, expected)
@@ -82,6 +85,7 @@ func TestChart(t *testing.T) {
 	t.Run("OnlyTheDisruptionBudgetPermitsAnEviction", c.testInvoluntaryEvictions)
 	t.Run("BackupJobSavesAFile", c.testBackup)
 	t.Run("RolloutWaitsForALostZoneAndThenCompletes", c.testRollout)
+	t.Run("SecondReleaseFollowsTheCellAndReplacesIt", c.testStandbyRelease)
 }
 
 // createPrerequisites creates what a user's cluster has: a restricted namespace, three zones of two nodes, volumes,
@@ -95,8 +99,10 @@ func createPrerequisites(t *testing.T) {
 	for index := range 6 {
 		objects = append(objects, fmt.Sprintf(`{apiVersion: v1, kind: Node, metadata: {name: %[1]c-%[2]d,
 			labels: {topology.kubernetes.io/zone: %[1]c, kubernetes.io/hostname: %[1]c-%[2]d}},
-			status: {capacity: {cpu: 16, memory: 64Gi, ephemeral-storage: 1Ti, pods: 10}}}`, 'a'+index%3, index),
-			fmt.Sprintf(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: volume-%d},
+			status: {capacity: {cpu: 16, memory: 64Gi, ephemeral-storage: 1Ti, pods: 10}}}`, 'a'+index%3, index))
+	}
+	for index := range 1 + voterCount + standbyCount {
+		objects = append(objects, fmt.Sprintf(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: volume-%d},
 			spec: {accessModes: [ReadWriteOnce], capacity: {storage: 100Gi}, hostPath: {path: /unused}}}`, index))
 	}
 	for _, kind := range []string{"PodMonitor", "PrometheusRule"} {
@@ -138,13 +144,18 @@ func (c *cluster) listPods(t *testing.T, selector string) []pod {
 
 func (c *cluster) waitForPods(t *testing.T, component string, expectedCount int, matches func(*pod) bool) {
 	t.Helper()
+	c.waitForSelectedPods(t, "app.kubernetes.io/component="+component, expectedCount, matches)
+}
+
+func (c *cluster) waitForSelectedPods(t *testing.T, selector string, expectedCount int, matches func(*pod) bool) {
+	t.Helper()
 	celltest.WaitUntil(t, func() error {
-		pods := c.listPods(t, "app.kubernetes.io/component="+component)
+		pods := c.listPods(t, selector)
 		count := len(slices.DeleteFunc(pods, func(current pod) bool { return !matches(&current) }))
 		if count == expectedCount {
 			return nil
 		}
-		return errors.Join(fmt.Errorf("%d %s pods match, expected %d", count, component, expectedCount),
+		return errors.Join(fmt.Errorf("%d pods with %s match, expected %d", count, selector, expectedCount),
 			c.kubelet.runLocked(func() error { return c.kubelet.lastError }))
 	})
 }

@@ -40,13 +40,18 @@ read_pod() {
     '{.metadata.uid} {.metadata.labels.controller-revision-hash} {.status.conditions[?(@.type=="Ready")].status}{"\n"}')
 }
 
+# Usage: is_standby VOTER
+is_standby() {
+  [[ $(kubectl exec --namespace "$namespace" "$1-0" -- lockcell status 2>/dev/null) =~ [[:space:]]$1\ +standby ]]
+}
+
 # Usage: evict_outdated_pod VOTER
 # The disruption budget refuses the eviction while another voter is not ready. Kubernetes needs up to a minute to notice
 # a lost node, so the cell is asked as well.
 evict_outdated_pod() {
   read_pod "$1" || return
   [[ $pod_revision != "$update_revision" ]] || return 0
-  if [[ $pod_readiness == True ]]; then
+  if [[ $pod_readiness == True ]] && ! is_standby "$1"; then
     kubectl exec --namespace "$namespace" "$1-0" -- lockcell member check-stop "$1" >/dev/null || return
   fi
   kubectl create --raw "/api/v1/namespaces/$namespace/pods/$1-0/eviction" --filename - >/dev/null <<END

@@ -19,6 +19,10 @@ env:
 # The securityContext.sysctls of all members. See "Network" in docs/sizing.md.
 sysctls: []
 
+# The voters of another release, as NAME=HOST:7601,... If it is set, the voters of this release are standby members of
+# that cell until "lockcell promote".
+standbyOf: ""
+
 voters:
   # 3 or 5. A later change also needs "lockcell member add" or "lockcell member remove".
   count: 5

@@ -115,7 +115,7 @@ containers:
       requests: {{ merge (dict "cpu" (int .settings.coreCount | toString) "memory" $memory) .requests | toJson }}
       limits: {memory: {{ $memory }}}
     readinessProbe:
-      httpGet: {path: /readyz, port: https, scheme: HTTPS}
+      httpGet: {path: "/readyz{{ if $values.standbyOf }}?standby=true{{ end }}", port: https, scheme: HTTPS}
       periodSeconds: 2
       timeoutSeconds: 2
     livenessProbe:

@@ -10,7 +10,7 @@ metadata:
   labels: {{- include "lockcell.labels" . | nindent 4 }}
 data:
   {{- range splitList " " (include "lockcell.voterNames" .) }}
-  {{ . }}: replica {{ . }}.{{ include "lockcell.serviceDomain" $ }}
+  {{ . }}: {{ if $.Values.standbyOf }}standby{{ else }}replica{{ end }} {{ . }}.{{ include "lockcell.serviceDomain" $ }}
   {{- end }}
   {{- if .Values.gateways.enabled }}
   {{ .Release.Name }}-gateways: gateway *.{{ include "lockcell.podDomain" . }}

@@ -3,8 +3,16 @@ Each voter is a StatefulSet of one pod, because the pods of one StatefulSet woul
 journal/helm-chart.md has the alternatives.
 */}}
 {{- $zones := .Values.zones | default (list "") }}
+{{- $standbyOf := .Values.standbyOf }}
+{{- if and $standbyOf (or .Values.gateways.enabled .Values.backup.claimName) }}
+{{- fail "standbyOf excludes gateways.enabled and backup.claimName: enable them after the promotion" }}
+{{- end }}
 {{- range $index, $name := splitList " " (include "lockcell.voterNames" .) }}
 {{- $host := printf "%s.%s" $name (include "lockcell.serviceDomain" $) }}
+{{- if contains (printf ",%s=" $name) (printf ",%s" $standbyOf) }}
+{{- fail (printf "standbyOf lists %s, expected the voters of a release with another name" $name) }}
+{{- end }}
+{{- $peers := ternary (include "lockcell.peers" $) (printf "%s,%s=%s:7601" $standbyOf $name $host) (empty $standbyOf) }}
 ---
 {{- /* The Service has a cluster IP, so that no cached DNS answer is outdated after the pod is replaced. */}}
 apiVersion: v1
@@ -48,7 +56,8 @@ spec:
         "secretName" $name
         "variables" (list
           (dict "name" "LOCKCELL_NAME" "value" $name)
-          (dict "name" "LOCKCELL_PEERS" "value" (include "lockcell.peers" $))
+          (dict "name" "LOCKCELL_ROLE" "value" (ternary "voter" "standby" (empty $standbyOf)))
+          (dict "name" "LOCKCELL_PEERS" "value" $peers)
           (dict "name" "LOCKCELL_ADVERTISE_CLIENT" "value" (printf "%s:7401" $host))
           (dict "name" "LOCKCELL_ADVERTISE_HTTP" "value" (printf "%s:7501" $host)))
         "requests" (dict)
