@@ -33,6 +33,8 @@ func (r *replica) changeDisk(disk script.Disk, seed uint64) error {
 		return fmt.Errorf("replica %s is running", r.listen.Name)
 	}
 	switch disk {
+	case script.DiskReboot:
+		return continuity.RemoveFiles(continuity.DefaultDirectory, r.getDataDirectory())
 	case script.DiskEmpty:
 		return os.RemoveAll(r.getDataDirectory())
 	case script.DiskOld:

@@ -20,11 +20,12 @@ func (r *replica) setMembers(ctx context.Context, members []system.Member) (err 
 	if r.members != nil || localIndex < 0 {
 		return errors.New("the members are set already, or lack a replica of this machine")
 	}
-	countByKind := map[bool]int{}
+	countByRole := map[[2]bool]int{}
 	for index, member := range members {
-		expected := FormatMemberName(countByKind[member.IsGatewayOnly], member.IsGatewayOnly)
-		countByKind[member.IsGatewayOnly]++
-		if member.Name != expected {
+		role := [2]bool{member.IsGatewayOnly, member.IsStandby}
+		request := CreateReplicaRequest{Index: countByRole[role], IsGatewayOnly: role[0], IsStandby: role[1]}
+		countByRole[role]++
+		if expected := request.FormatMemberName(); member.Name != expected {
 			return fmt.Errorf("member %d is named %q, expected %q", index, member.Name, expected)
 		}
 		if err := ValidateHost(member.Host); err != nil {

@@ -20,7 +20,7 @@ import (
 )
 
 // ProtocolVersion changes with every incompatible change of the methods below.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // The methods of an agent. A run starts with OpenRun and ends with its connection.
 const (
@@ -38,6 +38,8 @@ const (
 	Administer      control.Method[AdministerRequest, control.Empty] = "Agent.Administer"
 	ProfileReplica  control.Method[ProfileRequest, control.Empty]    = "Agent.ProfileReplica"
 	SetNetworkRules control.Method[network.Rules, control.Empty]     = "Agent.SetNetworkRules"
+	// SendPromotionRequest returns an encoded wire.Response.
+	SendPromotionRequest control.Method[PromotionRequest, []byte] = "Agent.SendPromotionRequest"
 	// SampleReplica returns ProcessID 0 for a replica that is not running.
 	SampleReplica control.Method[string, history.ResourceSample] = "Agent.SampleReplica"
 
@@ -96,22 +98,26 @@ type Credentials struct {
 	pki.KeyPair
 }
 
-// CreateReplicaRequest adds the member that FormatMemberName names after Index and IsGatewayOnly.
+// CreateReplicaRequest adds the member that FormatMemberName names after Index and its role.
 type CreateReplicaRequest struct {
-	Index         int
-	IsGatewayOnly bool
-	Zone          string
+	Index                    int
+	IsGatewayOnly, IsStandby bool
+	Zone                     string
 	// HasOwnMachine is true if its machine runs no other member and no worker.
 	HasOwnMachine     bool
 	Replica, Operator Credentials
 }
 
-// FormatMemberName returns the name of the replica or of the gateway-only member at index.
-func FormatMemberName(index int, isGatewayOnly bool) string {
-	if isGatewayOnly {
-		return localcell.FormatGatewayName(index)
+// FormatMemberName returns the name of the member that r adds.
+func (r *CreateReplicaRequest) FormatMemberName() string {
+	switch {
+	case r.IsGatewayOnly:
+		return localcell.FormatGatewayName(r.Index)
+	case r.IsStandby:
+		return localcell.FormatStandbyName(r.Index)
+	default:
+		return localcell.FormatReplicaName(r.Index)
 	}
-	return localcell.FormatReplicaName(index)
 }
 
 // Action is an operation on one replica.
@@ -158,6 +164,12 @@ type AdministerRequest struct {
 	Replica string
 	Action  wire.Administer_Action
 	Member  system.Member
+}
+
+// PromotionRequest sends an encoded wire.Request that is a step of a promotion to Replica.
+type PromotionRequest struct {
+	Replica string
+	Request []byte
 }
 
 // ProfileRequest captures a profile as a result file.

@@ -66,12 +66,12 @@ func (r *run) createReplica(ctx context.Context, request CreateReplicaRequest) (
 	if err := r.system.ValidateOptions(r.request.ServeOptions, request.Replica.CA != nil); err != nil {
 		return advertised, err
 	}
-	name := FormatMemberName(request.Index, request.IsGatewayOnly)
+	name := request.FormatMemberName()
 	created := &replica{run: r, directory: filepath.Join(r.directory, name), packets: packetCounter{hasOwnMachine: request.HasOwnMachine}}
 	if advertised, err = created.assignAddresses(ctx, name); err != nil {
 		return advertised, err
 	}
-	advertised.IsGatewayOnly, advertised.Zone = request.IsGatewayOnly, request.Zone
+	advertised.IsGatewayOnly, advertised.IsStandby, advertised.Zone = request.IsGatewayOnly, request.IsStandby, request.Zone
 	if created.logPath, err = r.prepareResultPath(logDirectory, name+".log"); err != nil {
 		return advertised, err
 	}

@@ -9,12 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // previousRunTimeout is how long a new run waits for the cleanup of the previous one.
@@ -140,6 +143,26 @@ func (s *service) Administer(request AdministerRequest, _ *control.Empty) error 
 			return fmt.Errorf("system %s does not support membership changes", r.run.system.Name())
 		}
 		return admin.Administer(s.ctx, request.Action, request.Member)
+	})
+}
+
+func (s *service) SendPromotionRequest(request PromotionRequest, reply *[]byte) error {
+	return s.useReplica(request.Replica, func(r *replica) error {
+		admin, isSupported := r.admin.(system.PromotionAdmin)
+		if !isSupported {
+			return fmt.Errorf("system %s does not support a promotion", r.run.system.Name())
+		}
+		decoded := new(wire.Request)
+		if err := proto.Unmarshal(request.Request, decoded); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, IdleTimeout/2)
+		defer cancel()
+		response, err := admin.SendPromotionRequest(ctx, decoded)
+		if err == nil {
+			*reply, err = proto.Marshal(response)
+		}
+		return err
 	})
 }
 

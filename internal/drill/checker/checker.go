@@ -64,6 +64,10 @@ type Result struct {
 	// MajorityLoss is how long the script certainly left the cell without a majority.
 	MajorityLoss                    time.Duration
 	certainOutages, possibleOutages intervalSet
+
+	// StandbyLags has, for each sample of a standby member, the age of the oldest revision that it lacked.
+	StandbyLags []time.Duration
+	Promotion   PromotionResult
 }
 
 // FindMajorityLoss returns the start of the first certain loss of the majority that overlaps start to end.
@@ -101,10 +105,12 @@ type analysis struct {
 	*overview
 	directory string
 	run       *history.Run
-	findings  *findings
-	progress  *progress
-	repeats   *repeatFilter
-	watches   *watchIndex
+	// branch is nil unless the run has a promotion.
+	branch   *branch
+	findings *findings
+	progress *progress
+	repeats  *repeatFilter
+	watches  *watchIndex
 	// frontierMutex guards frontier during the overview.
 	frontierMutex sync.Mutex
 	frontier      frontier
@@ -123,19 +129,31 @@ type analysis struct {
 // Check tests the history in directory. It returns an error only if the check itself cannot finish.
 // If run.System is set, it only collects the workers and sessions.
 func Check(ctx context.Context, directory string, run *history.Run, options Options) (*Result, error) {
-	a := &analysis{
-		directory: directory, run: run, findings: newFindings(), progress: startProgress(options.Progress),
+	if run.Promotion != nil {
+		return checkPromotion(ctx, directory, run, options)
+	}
+	return newAnalysis(directory, run).check(ctx, options)
+}
+
+func newAnalysis(directory string, run *history.Run) *analysis {
+	return &analysis{
+		directory: directory, run: run, findings: newFindings(),
 		repeats:        newRepeatFilter(measureHistoryBytes(directory, run)),
 		certainOutages: findCertainOutages(run), possibleOutages: findPossibleOutages(run),
 		observedOutages: intervalSet{{0, never}}, partitionsByZone: listZonePartitions(run),
 	}
+}
+
+func (a *analysis) check(ctx context.Context, options Options) (*Result, error) {
+	run := a.run
+	a.progress = startProgress(options.Progress)
 	defer a.progress.stop()
 	for _, message := range run.Errors {
 		a.findings.addInconclusive("the script did not complete: %s", message)
 	}
 	isComplete := a.buildOverview(ctx)
 	result := &Result{
-		RecordCount: a.recordCount, Health: a.health, SessionCount: len(a.sessions),
+		RecordCount: a.recordCount, Health: a.health, StandbyLags: a.measureStandbyLags(),
 		MajorityLoss:   a.certainOutages.measureOverlap(interval{run.Start, run.End}),
 		certainOutages: a.certainOutages, possibleOutages: a.possibleOutages,
 	}
@@ -163,7 +181,7 @@ func (a *analysis) checkOperations(ctx context.Context, options Options, result 
 	if a.auditCount < a.expectedAuditCount {
 		a.audit = nil // A file that it lacks may belong to a missing slice.
 	}
-	if a.hasFileWrites && a.audit == nil {
+	if a.hasFileWrites && a.audit == nil && !a.branch.isReplaced() {
 		a.findings.addInconclusive("the history has file writes but no final audit")
 	}
 	if options.SortMemoryBytes == 0 {

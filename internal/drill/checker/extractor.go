@@ -28,7 +28,7 @@ type mutationTimes struct {
 // extractEntries fills entries, adds to evidence and returns the times of the mutations.
 func (a *analysis) extractEntries(ctx context.Context, entries *sorter, evidence *Evidence) (mutationTimes, error) {
 	a.progress.startStage("step 2 of 3, sorting", a.recordCount)
-	extractors, failures := history.Scan(ctx, a.directory, a.run, func() *extractor {
+	extractors, failures := scanBranch(ctx, a, func() *extractor {
 		return &extractor{analysis: a, sorter: entries}
 	})
 	if ctx.Err() != nil {
@@ -70,7 +70,9 @@ func (x *extractor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	x.progress.countItem(&x.visitedCount)
 	uncertainty := x.run.Files[fileIndex].ClockUncertainty
 	e := newEntry(newReference(fileIndex, recordIndex), record, uncertainty)
-	x.countEvidence(record, &e)
+	if !x.branch.isInherited(record) {
+		x.countEvidence(record, &e)
+	}
 	switch {
 	case record.Kind.IsCall():
 		x.extractCall(record, &e)
@@ -186,7 +188,9 @@ func (x *extractor) extractLockCall(record *history.Record, e entry, path string
 		x.emitEntry(e, groupKey{domain: domainGrant}, record.Sequencer, entryRank)
 	}
 	// The reply to WaitLock does not say whether the grant is shared.
-	if isGrant(record) && record.Kind == history.KindAcquire || record.Code == wire.Code_STALE_SEQUENCER {
+	// A promotion makes every sequencer stale before its holder can know.
+	isStale := record.Code == wire.Code_STALE_SEQUENCER && !x.branch.isInheritedID(record.Sequencer)
+	if isGrant(record) && record.Kind == history.KindAcquire || isStale {
 		key.domain = domainValidity
 		x.emitEntry(e, key, record.Sequencer, entryRank)
 	}

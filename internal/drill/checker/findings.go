@@ -49,10 +49,12 @@ type contentKey struct {
 
 // findings keeps the earliest violations of each promise. It is safe for concurrent use.
 type findings struct {
-	mutex        sync.Mutex
-	earliest     map[Promise][]finding
-	counts       map[Promise]int
-	latestTime   time.Duration
+	mutex      sync.Mutex
+	earliest   map[Promise][]finding
+	counts     map[Promise]int
+	latestTime time.Duration
+	// startTime excludes the findings that the check of an earlier branch reports.
+	startTime    time.Duration
 	inconclusive []string
 }
 
@@ -70,6 +72,9 @@ func (f *findings) add(promise Promise, instant time.Duration, sources []referen
 func (f *findings) addFinding(next finding) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if next.time < f.startTime {
+		return
+	}
 	f.counts[next.promise]++
 	f.latestTime = max(f.latestTime, next.time)
 	kept := f.earliest[next.promise]

@@ -306,13 +306,14 @@ func (m *lockModel) observeEnd(holder *claim, e *entry) {
 
 // checkContention checks that something can have kept the acquire e from being granted.
 func (m *lockModel) checkContention(e *entry) {
-	if m.hasLockDelay || len(m.unknownAcquires) > 0 && m.unknownAcquires[0].sent <= e.completed {
+	if m.hasLockDelay || m.branch.mayDelayGrant(e.sent) ||
+		len(m.unknownAcquires) > 0 && m.unknownAcquires[0].sent <= e.completed {
 		return
 	}
 	var overdue *claim
 	for _, claims := range [...][]*claim{m.holders, m.waiters} {
 		for _, c := range claims {
-			if c.isShared && e.isShared() || c.session.isRemovedFor(e, e.revision) {
+			if c.isShared && e.isShared() || c.session.isRemovedFor(e, e.revision) || m.branch.isInheritedID(c.sessionID) {
 				continue
 			}
 			if crash, isCrashed := m.health.findCrash(c.session.worker); !isCrashed || !m.isOverdue(crash, c.session.lease, e.sent) {

@@ -50,7 +50,7 @@ func (s *overviewBuilder) flushObservations() {
 // buildOverview sets a.overview and reports whether all files are complete.
 func (a *analysis) buildOverview(ctx context.Context) bool {
 	a.progress.startStage("step 1 of 3, reading", 0)
-	parts, failures := history.Scan(ctx, a.directory, a.run, func() *overviewBuilder {
+	parts, failures := scanBranch(ctx, a, func() *overviewBuilder {
 		return &overviewBuilder{
 			analysis: a, openWatches: map[uint64]*watch{}, isolatedWorkers: map[uint64]bool{},
 			overview: overview{sessions: sessionTable{}, health: Health{}, groups: groupTable{}, unknownFences: map[uint64]entry{}},
@@ -67,6 +67,7 @@ func (a *analysis) buildOverview(ctx context.Context) bool {
 		part.flushObservations()
 	}
 	a.sessions.setLeaseEnds(a.run)
+	a.branch.endInheritedSessions(a.sessions)
 	return len(failures) == 0
 }
 

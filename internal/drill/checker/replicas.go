@@ -27,6 +27,9 @@ func (a *analysis) findStalls(slowMutations intervalSet) intervalSet {
 // checkReplicas tests P8 on what the runner saw of the replicas.
 func (a *analysis) checkReplicas(result *Result) {
 	for _, restart := range a.run.Restarts {
+		if slices.Contains(a.run.Standbys, restart.Replica) {
+			continue // A ready standby member lags, and serves nothing.
+		}
 		seen := a.frontier.findHighestBefore(restart.Start)
 		countIf(&result.Evidence.Recoveries, restart.Ready != 0 && seen.revision != 0)
 		if restart.Ready != 0 && restart.ReadyRevision < seen.revision {
@@ -35,7 +38,8 @@ func (a *analysis) checkReplicas(result *Result) {
 				restart.Replica, restart.Disk, restart.ReadyRevision, seen.revision)
 		}
 	}
-	if len(a.run.FinalStates) == 0 && len(a.run.Replicas) > 0 && !a.run.ExternalCell && len(a.run.Errors) == 0 {
+	if len(a.run.FinalStates) == 0 && len(a.run.Replicas) > 0 && !a.run.ExternalCell && len(a.run.Errors) == 0 &&
+		!a.branch.isReplaced() {
 		a.findings.addInconclusive("the final states of the replicas were not compared")
 	}
 	for _, state := range a.run.FinalStates {

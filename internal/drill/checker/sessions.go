@@ -193,6 +193,10 @@ func (t sessionTable) setLeaseEnds(run *history.Run) {
 // checkSessions tests P6 and counts the healthy sessions that were lost or in jeopardy.
 func (a *analysis) checkSessions(result *Result) {
 	for id, s := range a.sessions {
+		if a.branch.isInheritedID(id) {
+			continue
+		}
+		result.SessionCount++
 		isLost, wasInJeopardy := a.checkExpiry(id, s), a.checkJeopardies(id, s)
 		if isLost {
 			result.HealthySessionsLost++

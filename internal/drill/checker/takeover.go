@@ -111,7 +111,7 @@ func (m *lockModel) findLastCrashedBlocker(waiter *claim) (last *claim, lastCras
 // checkTakeover measures and checks the wait of waiter for a crashed worker's lock. A client waits
 // without interruption from its queued acquire until end, however often it resends WaitLock.
 func (m *lockModel) checkTakeover(waiter *claim, end occurrence, isGranted bool) {
-	if m.hasLockDelay || waiter.isUncertain {
+	if m.hasLockDelay || waiter.isUncertain || end.time < m.findings.startTime {
 		return
 	}
 	blocker, crash := m.findLastCrashedBlocker(waiter)

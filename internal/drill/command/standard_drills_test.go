@@ -38,6 +38,8 @@ func TestSmallStandardDrillsKeepThePromises(t *testing.T) {
 		{"slow-member", reference + "target=primary duration=300 adaptation=0", false, requireFaults},
 		{"packet-loss", reference + "faults=1 warmup=0", true, requireFailovers},
 		{"regions", reference + "faults=1 warmup=0", true, requireFailovers},
+		{"region-loss", "workers=6 files=100 faults=1 observation=0 scenario=reboot", true, requirePromotion},
+		{"region-loss", "workers=6 files=100 faults=0 observation=0 scenario=cut_off network=proxy", false, requireLoss},
 	} {
 		t.Run(test.drill, func(t *testing.T) {
 			t.Parallel()
@@ -71,6 +73,19 @@ func requireFaults(t *testing.T, result *report.Report) {
 func requireFailovers(t *testing.T, result *report.Report) {
 	t.Helper()
 	require.Positive(t, result.Elections)
+}
+
+func requirePromotion(t *testing.T, result *report.Report) {
+	t.Helper()
+	require.Positive(t, result.StandbyLagMs.Count)
+	require.Less(t, result.Promotion.FirstGrantMs, float64(report.InfiniteMs))
+	require.Positive(t, result.Promotion.FirstGrantMs)
+}
+
+func requireLoss(t *testing.T, result *report.Report) {
+	t.Helper()
+	requirePromotion(t, result)
+	require.Positive(t, result.Promotion.LostWrites)
 }
 
 func requireMajorityLoss(t *testing.T, result *report.Report) {

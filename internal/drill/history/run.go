@@ -44,6 +44,7 @@ type Run struct {
 
 	Replicas     []string          `json:"replicas"`
 	Gateways     []string          `json:"gateways,omitempty"` // the gateway-only members, which are not in Replicas
+	Standbys     []string          `json:"standbys,omitempty"` // not in Replicas, also after Promotion
 	Zones        []string          `json:"zones,omitempty"`
 	ZoneByMember map[string]string `json:"zone_by_member,omitempty"`
 	Files        []File            `json:"files"`
@@ -58,6 +59,26 @@ type Run struct {
 	Machines     []Machine         `json:"machines,omitempty"` // in no order; a name equals File.Machine
 	FinalStates  []ReplicaState    `json:"final_states,omitempty"`
 	Expectations []Expectation     `json:"expectations,omitempty"`
+
+	StandbySamples []StandbySample `json:"standby_samples,omitempty"`
+	Promotion      *Promotion      `json:"promotion,omitempty"`
+}
+
+// StandbySample says that a standby member had applied no more than Revision at Time.
+type StandbySample struct {
+	Time     time.Duration `json:"time_ns"`
+	Revision uint64        `json:"revision,string"`
+}
+
+// Promotion is a completed promote step, which made Run.Standbys the voters of a new cell.
+type Promotion struct {
+	Start time.Duration `json:"start_ns"`
+	End   time.Duration `json:"end_ns"`
+	// Revision is the last one of the old cell that the new cell claims to have.
+	Revision  uint64 `json:"revision,string"`
+	IsPlanned bool   `json:"planned,omitempty"`
+	// GrantDelay is the option of the step. The cell raises it to the longest lease and lock-delay.
+	GrantDelay time.Duration `json:"grant_delay_ns,omitempty"`
 }
 
 // File is a history file that the run must have. List it when its process starts.
@@ -178,7 +199,7 @@ type PrimaryChange struct {
 // Restart is one start of a stopped replica.
 type Restart struct {
 	Replica string        `json:"replica"`
-	Disk    string        `json:"disk"`     // keep, empty, old, rollback or corrupt
+	Disk    string        `json:"disk"`     // keep, reboot, empty, old, rollback or corrupt
 	Start   time.Duration `json:"start_ns"` // read before the process started
 	Ready   time.Duration `json:"ready_ns"`
 	// ReadyRevision is the revision in the first status that had ready set.
@@ -186,7 +207,7 @@ type Restart struct {
 }
 
 // HasDiskFault reports whether the script changed the data directory before the restart.
-func (r *Restart) HasDiskFault() bool { return r.Disk != "" && r.Disk != "keep" }
+func (r *Restart) HasDiskFault() bool { return r.Disk != "" && r.Disk != "keep" && r.Disk != "reboot" }
 
 // Timer is one interval from starttimer to stoptimer. Intervals with one name are added up.
 type Timer struct {
@@ -274,10 +295,15 @@ func LoadRun(directory string) (*Run, error) {
 	return run, nil
 }
 
-// SelectVoters returns names without the gateway-only members.
+// SelectVoters returns names without the gateway-only and standby members.
 func (r *Run) SelectVoters(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.Gateways, name) })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.Contains(r.Gateways, name) || slices.Contains(r.Standbys, name)
+	})
 }
+
+// ListMembers returns the names of all members.
+func (r *Run) ListMembers() []string { return slices.Concat(r.Replicas, r.Standbys, r.Gateways) }
 
 // FindRestartEnd returns when Restarts[index] became ready, or else when its replica was started again, or else 0.
 func (r *Run) FindRestartEnd(index int) time.Duration {

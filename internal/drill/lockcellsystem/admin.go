@@ -17,7 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
-// admin implements system.Admin, system.MembershipAdmin and system.ProfilingAdmin.
+// admin implements system.Admin and all its optional interfaces.
 type admin struct {
 	replica    system.Member
 	usesTLS    bool
@@ -48,6 +48,7 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 		IsPrimary: status.GetRole() == wire.RolePrimary, IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
 		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(), Version: status.GetVersion(),
 		IsSubscriber: status.GetIsSubscriber(),
+		IsStandby:    status.GetStandby() != nil, IsReplaced: status.GetRole() == wire.RoleReplaced,
 		IsVoter: slices.ContainsFunc(status.GetMembers(), func(member *wire.MemberStatus) bool {
 			return member.GetName() == a.replica.Name && member.GetVoter()
 		}),
@@ -64,6 +65,14 @@ func (a *admin) sendCommand(ctx context.Context, request *wire.Request) (*wire.R
 		return nil, err
 	}
 	return response, localcell.ConvertError(response.GetError())
+}
+
+func (a *admin) SendPromotionRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	switch request.GetOperation().(type) {
+	case *wire.Request_GetStatus, *wire.Request_Promote, *wire.Request_InitializeCell:
+		return a.sendCommand(ctx, request)
+	}
+	return nil, fmt.Errorf("the operation %T is not a step of a promotion", request.GetOperation())
 }
 
 func (a *admin) Initialize(ctx context.Context, prefix string, principals []string) error {

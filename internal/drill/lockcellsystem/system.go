@@ -30,7 +30,7 @@ func (System) ValidateOptions(options map[string]string, _ bool) error {
 func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error) {
 	var peers []string
 	for index, member := range launch.Members {
-		if !member.IsGatewayOnly || index == launch.Index {
+		if !member.IsGatewayOnly && !member.IsStandby || index == launch.Index {
 			peers = append(peers, member.Name+"="+member.FormatAddress(member.PeerPort))
 		}
 	}
@@ -56,6 +56,8 @@ func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error
 	config.Environment = append(config.Environment, "LOCKCELL_ZONE="+member.Zone)
 	if member.IsGatewayOnly {
 		config.Environment = append(config.Environment, "LOCKCELL_ROLE=gateway")
+	} else if member.IsStandby {
+		config.Environment = append(config.Environment, "LOCKCELL_ROLE=standby")
 	}
 	err := applyOptions(&config, launch.Options)
 	return config, err

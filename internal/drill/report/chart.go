@@ -72,7 +72,7 @@ func newChart(r *Report, run *history.Run) *chart {
 	c.plotLatency()
 	c.plotThroughput()
 	c.addOutageLane(run, r.outages)
-	for _, replica := range slices.Concat(run.Replicas, run.Gateways) {
+	for _, replica := range run.ListMembers() {
 		c.addLane(run, r.Faults, r.outages, replica)
 	}
 	c.addWorkerLane(r.Faults)

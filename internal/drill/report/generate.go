@@ -87,6 +87,8 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		HealthySessionsInJeopardy: result.HealthySessionsInJeopardy,
 		TakeoverMs:                summarizeTakeovers(result.Takeovers),
 		RestartMs:                 summarizeRestarts(run.Restarts),
+		StandbyLagMs:              summarizeLags(result.StandbyLags),
+		Promotion:                 summarizePromotion(run.Promotion, result.Promotion),
 		MajorityLossMs:            history.ConvertToMs(result.MajorityLoss),
 		Command:                   summarizeCommand(run),
 		Resources:                 summarizeResources(run),

@@ -105,7 +105,7 @@ func hasOnlyWorkers(machine *history.Machine) bool {
 // sortMachines puts the machines in the order of their members, and then the others in the order of their names.
 // It sorts the processes of each likewise.
 func sortMachines(run *history.Run) {
-	members := slices.Concat(run.Replicas, run.Gateways)
+	members := run.ListMembers()
 	getRank := func(name string) int {
 		if index := slices.Index(members, name); index >= 0 {
 			return index

@@ -37,7 +37,7 @@ func summarizeMembers(run *history.Run, spans spanList, latencyByMember histogra
 		samplesByName[sample.Replica] = append(samplesByName[sample.Replica], sample)
 	}
 	members, duration := []MemberUsage{}, spans.sumDurations()
-	for _, name := range slices.Concat(run.Replicas, run.Gateways) {
+	for _, name := range run.ListMembers() {
 		samples := samplesByName[name]
 		latency, hasClients := latencyByMember[name]
 		if len(samples) == 0 && !hasClients {

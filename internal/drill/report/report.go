@@ -60,6 +60,9 @@ type Report struct {
 	Command CommandSummary `json:"command"`
 	Mirror  MirrorSummary  `json:"mirror"`
 
+	StandbyLagMs Quantiles        `json:"standby_lag_ms"`
+	Promotion    PromotionSummary `json:"promotion"`
+
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`
 	ElectionsByTimer   map[string]int         `json:"elections_by_timer"`

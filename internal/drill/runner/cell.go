@@ -37,12 +37,16 @@ type cell struct {
 	background *errgroup.Group
 	profiles   sync.WaitGroup
 
-	// replicas holds the voters, and then the gateway-only members. It and machines do not change after createMembers.
+	// replicas holds the voters, the standby members and the gateway-only members.
+	// It and machines do not change after createMembers.
 	replicas []*replica
 	// machines are those that take part in network faults.
 	machines []*machine
 	// isFormed is set once the cell was first healthy. Earlier elections are not recorded.
 	isFormed atomic.Bool
+	// isPromoted is set once the standby members are the voters. termOffset orders their terms after all earlier ones.
+	isPromoted atomic.Bool
+	termOffset atomic.Uint64
 	// isCPULimited slows the status requests down, which would otherwise be most of an idle replica's work.
 	isCPULimited atomic.Bool
 
@@ -67,6 +71,8 @@ type replica struct {
 	system.Member
 	machine *machine
 	zone    string
+	// hasCaughtUp is set while the running process of a standby member has been ready.
+	hasCaughtUp atomic.Bool
 	// isSilenced is true while the network drops all its traffic after stopnode mode=silent.
 	isSilenced bool
 	// restart is the latest restart until the replica is first seen ready.
@@ -167,6 +173,11 @@ func (c *cell) repairAll(ctx context.Context) error {
 	}
 	if err := c.addMembers(ctx, all); err != nil {
 		return err
+	}
+	if c.isPromoted.Load() { // The audit must not reach the old cell.
+		if err := c.waitUntilHealthy(ctx, recoveryTimeout); err != nil {
+			return err
+		}
 	}
 	c.profiles.Wait()
 	_, err := c.waitForPrimary(ctx, stepTimeout)

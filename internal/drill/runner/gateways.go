@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/script"
@@ -14,7 +15,8 @@ import (
 
 // startGateways starts the next gateway-only members and adds them to the cell.
 func (c *cell) startGateways(ctx context.Context, command script.StartGateways) error {
-	gateways := c.selectReplicas(func(r *replica) bool { return r.hasState(stateUnstarted) })[:command.Count]
+	gateways := c.selectReplicas(func(r *replica) bool { return r.IsGatewayOnly && r.hasState(stateUnstarted) })
+	gateways = gateways[:command.Count]
 	if command.Count == 0 {
 		return nil
 	}
@@ -67,9 +69,11 @@ func startFirstProcesses(ctx context.Context, members []*replica) error {
 
 // listEndpoints returns the members with which new workers are configured. selection is script.Settings.Endpoints.
 func (c *cell) listEndpoints(selection string) []workload.Replica {
-	var voters, gateways []workload.Replica
+	var voters, standbys, gateways []workload.Replica
 	for _, r := range c.replicas {
 		switch {
+		case r.IsStandby:
+			standbys = append(standbys, *r.describeForWorkers())
 		case !r.IsGatewayOnly:
 			voters = append(voters, *r.describeForWorkers())
 		case !r.hasState(stateUnstarted):
@@ -78,10 +82,10 @@ func (c *cell) listEndpoints(selection string) []workload.Replica {
 	}
 	switch {
 	case selection == script.EndpointsAll:
-		return append(voters, gateways...)
+		return slices.Concat(voters, gateways, standbys)
 	case selection == script.EndpointsReplicas || len(gateways) == 0:
-		return voters
+		return append(voters, standbys...)
 	default:
-		return gateways
+		return append(gateways, standbys...)
 	}
 }

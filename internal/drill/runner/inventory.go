@@ -206,8 +206,10 @@ func (i *Inventory) checkPlan(p *plan) error {
 	case loopbackReplicaCount > 0:
 		return fmt.Errorf("%s: network nftables needs machines with addresses other than loopback, or no inventory",
 			i.Name)
-	case replicaMachineCount < p.replicaCount || i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && m.HasWorkers }) > 0:
-		return fmt.Errorf("%s: network nftables needs %d replica machines that run no workers", i.Name, p.replicaCount)
+	case replicaMachineCount < p.replicaCount+p.standbyCount ||
+		i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && m.HasWorkers }) > 0:
+		return fmt.Errorf("%s: network nftables needs %d replica machines that run no workers",
+			i.Name, p.replicaCount+p.standbyCount)
 	case gatewayMachineCount < p.gatewayCount || replicaMachineCount+gatewayMachineCount+workerMachineCount > len(i.Machines):
 		return fmt.Errorf("%s: network nftables needs %d gateway machines that have no other role", i.Name, p.gatewayCount)
 	case p.distinguishesZones && p.peakClientCount > 0 && len(i.Zones) == 0 &&

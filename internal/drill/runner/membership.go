@@ -81,7 +81,7 @@ func (c *cell) transferPrimary(ctx context.Context) error {
 // not. The silence timeout follows the majority, so the cell can rightly treat such a backup as unreachable.
 func (c *cell) requestTransfer(ctx context.Context, previous, next *replica) error {
 	unaffected := c.selectReplicas(func(r *replica) bool {
-		return r != previous && !r.IsGatewayOnly && c.isAvailable(r) &&
+		return r != previous && c.isVoter(r) && c.isAvailable(r) &&
 			c.linkRules.GetCondition(previous.Name, r.Name) == network.Condition{} && c.linkRules.GetCondition(r.Name, previous.Name) == network.Condition{}
 	})
 	if len(unaffected) > 0 && !slices.Contains(unaffected, next) {

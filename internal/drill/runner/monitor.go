@@ -62,12 +62,15 @@ func (c *cell) observeReplica(ctx context.Context, r *replica) (system.Status, e
 	c.recorder.recordCellVersion(observation.Version)
 	convert := func(instant int64) time.Duration { return r.machine.clock.convertTime(time.Duration(instant)) }
 	observedAt := convert(int64(observation.Time))
-	if election := observation.Election; observation.IsPrimary && c.isFormed.Load() {
+	if election := observation.Election; observation.IsPrimary && c.isFormed.Load() && c.isVoter(r) {
 		c.recorder.recordPrimary(history.PrimaryChange{
-			Replica: r.Name, Term: observation.Term, Observed: observedAt,
+			Replica: r.Name, Term: c.termOffset.Load() + observation.Term, Observed: observedAt,
 			LastHeartbeat: convert(election.LastHeartbeat), Suspected: convert(election.Suspected), LeaseEnded: convert(election.LeaseEnded),
 			Elected: convert(election.Elected), FirstCommit: convert(election.FirstCommit),
 		})
+	}
+	if r.IsStandby {
+		c.recordStandbySample(r, observation.Status, requestedAt)
 	}
 	// A replica that is not ready may be replaying the membership from before its removal.
 	if observation.IsReady && observation.IsVoter {
@@ -114,7 +117,7 @@ func selectPrimary(statuses map[*replica]system.Status) (*replica, error) {
 }
 
 func (c *cell) findPrimary(ctx context.Context) (*replica, error) {
-	statuses, err := c.observeReplicas(ctx, func(r *replica) bool { return !r.IsGatewayOnly && c.isAvailable(r) })
+	statuses, err := c.observeReplicas(ctx, func(r *replica) bool { return c.isVoter(r) && c.isAvailable(r) })
 	if err != nil {
 		return nil, err
 	}
@@ -133,14 +136,19 @@ func (c *cell) waitUntilHealthy(ctx context.Context, timeout time.Duration) erro
 	return waitUntil(ctx, timeout, "wait until the cell is healthy", c.checkHealth)
 }
 
-// checkHealth returns nil if every member without a fault is ready, and one is the primary.
+// checkHealth returns nil if every member without a fault is ready, and one is the primary. After a promotion,
+// the old voters must know that they are replaced.
 func (c *cell) checkHealth(ctx context.Context) error {
 	statuses, err := c.observeReplicas(ctx, c.isAvailable)
 	if err != nil {
 		return err
 	}
 	for r, status := range statuses {
-		if !status.IsReady {
+		if c.isReplaced(r) {
+			if delete(statuses, r); !status.IsReplaced {
+				return fmt.Errorf("replica %s has not learned of the promotion", r.Name)
+			}
+		} else if !status.IsReady {
 			return fmt.Errorf("replica %s is not ready: %s", r.Name, status.Problem)
 		}
 	}
@@ -157,16 +165,17 @@ func (c *cell) recordFinalStates(ctx context.Context) error {
 	if err := c.waitUntilHealthy(ctx, recoveryTimeout); err != nil {
 		return err
 	}
+	members := c.selectReplicas(func(r *replica) bool { return !c.isReplaced(r) })
 	statusesByIndex := map[uint64]map[*replica]system.Status{}
 	return waitUntil(ctx, stepTimeout, "compare the states of the replicas", func(ctx context.Context) error {
-		statuses, err := c.observeReplicas(ctx, c.isAvailable)
+		statuses, err := c.observeReplicas(ctx, func(r *replica) bool { return !c.isReplaced(r) && c.isAvailable(r) })
 		for r, status := range statuses {
 			if statusesByIndex[status.AppliedIndex] == nil {
 				statusesByIndex[status.AppliedIndex] = map[*replica]system.Status{}
 			}
 			atIndex := statusesByIndex[status.AppliedIndex]
-			if atIndex[r] = status; len(atIndex) == len(c.replicas) && status.AppliedIndex != 0 {
-				c.recordStates(atIndex)
+			if atIndex[r] = status; len(atIndex) == len(members) && status.AppliedIndex != 0 {
+				c.recordStates(members, atIndex)
 				return nil
 			}
 		}
@@ -174,9 +183,9 @@ func (c *cell) recordFinalStates(ctx context.Context) error {
 	})
 }
 
-func (c *cell) recordStates(statuses map[*replica]system.Status) {
+func (c *cell) recordStates(members []*replica, statuses map[*replica]system.Status) {
 	c.recorder.update(func(run *history.Run) {
-		for _, r := range c.replicas {
+		for _, r := range members {
 			status := statuses[r]
 			run.FinalStates = append(run.FinalStates, history.ReplicaState{
 				Replica: r.Name, AppliedIndex: status.AppliedIndex, Revision: status.Revision, Checksum: status.Checksum,

@@ -28,11 +28,9 @@ func (p *plan) listNamespaceRoles() (roles []InventoryMachine) {
 	for range p.countWorkerMachines() {
 		roles = append(roles, InventoryMachine{HasWorkers: true})
 	}
-	for index := range p.replicaCount + p.gatewayCount {
-		roles = append(
-			roles,
-			InventoryMachine{HasReplicas: index < p.replicaCount, HasGateways: index >= p.replicaCount},
-		)
+	for index := range p.replicaCount + p.standbyCount + p.gatewayCount {
+		isGateway := index >= p.replicaCount+p.standbyCount
+		roles = append(roles, InventoryMachine{HasReplicas: !isGateway, HasGateways: isGateway})
 	}
 	return roles
 }

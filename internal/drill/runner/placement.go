@@ -24,9 +24,9 @@ func assignMachines(machines []*machine, memberCount int, hasRole func(*machine)
 
 // createMembers reserves the addresses of every member that the script ever starts, because network filters need them all.
 func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
-	replicaCount := c.plan.replicaCount
+	replicaCount, gatewayIndex := c.plan.replicaCount, c.plan.replicaCount+c.plan.standbyCount
 	assigned := slices.Concat(
-		assignMachines(machines, replicaCount, func(m *machine) bool { return m.HasReplicas }),
+		assignMachines(machines, gatewayIndex, func(m *machine) bool { return m.HasReplicas }),
 		assignMachines(machines, c.plan.gatewayCount, func(m *machine) bool { return m.HasGateways }),
 	)
 	userCountByHost := map[string]int{}
@@ -44,10 +44,14 @@ func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
 	var members []system.Member
 	for index, m := range assigned {
 		request := agent.CreateReplicaRequest{Index: index, HasOwnMachine: userCountByHost[m.Host] == 1 && !agent.IsLoopback(m.Host)}
-		if index >= replicaCount {
-			request.Index, request.IsGatewayOnly = index-replicaCount, true
+		if index >= gatewayIndex {
+			request.Index, request.IsGatewayOnly = index-gatewayIndex, true
+		} else if index >= replicaCount {
+			request.Index, request.IsStandby = index-replicaCount, true
 		}
-		request.Zone = cmp.Or(m.Zone, c.plan.zones.selectInTurn(request.Index))
+		if request.Zone = m.Zone; !request.IsStandby { // The zones of a script are those of the voters' region.
+			request.Zone = cmp.Or(m.Zone, c.plan.zones.selectInTurn(request.Index))
+		}
 		member, err := c.createMember(ctx, m, request)
 		if err != nil {
 			return err
@@ -56,7 +60,8 @@ func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
 		c.replicas = append(c.replicas, &replica{Member: member, machine: m, zone: request.Zone, state: stateUnstarted})
 	}
 	c.recorder.update(func(run *history.Run) {
-		run.Replicas, run.Gateways = listNames(c.replicas[:replicaCount]), listNames(c.replicas[replicaCount:])
+		run.Replicas, run.Gateways = listNames(c.replicas[:replicaCount]), listNames(c.replicas[gatewayIndex:])
+		run.Standbys = listNames(c.replicas[replicaCount:gatewayIndex])
 		run.ZoneByMember = map[string]string{}
 		for _, r := range c.selectReplicas(func(r *replica) bool { return r.zone != "" }) {
 			run.ZoneByMember[r.Name] = r.zone
@@ -70,12 +75,15 @@ func (c *cell) createMembers(ctx context.Context, machines []*machine) error {
 
 // createMember adds the credentials to request and sends it to m.
 func (c *cell) createMember(ctx context.Context, m *machine, request agent.CreateReplicaRequest) (member system.Member, err error) {
-	name := agent.FormatMemberName(request.Index, request.IsGatewayOnly)
+	name, role := request.FormatMemberName(), pki.RoleReplica
+	if request.IsStandby {
+		role = pki.RoleStandby
+	}
 	request.Operator, err = c.plan.issueCredentials("drill-operator", pki.RoleOperator)
 	if err != nil {
 		return member, err
 	}
-	request.Replica, err = c.plan.issueCredentials(name, pki.RoleReplica, m.Host, agent.LoopbackHost)
+	request.Replica, err = c.plan.issueCredentials(name, role, m.Host, agent.LoopbackHost)
 	if err != nil {
 		return member, err
 	}

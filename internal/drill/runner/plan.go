@@ -29,8 +29,8 @@ type plan struct {
 	taskPrefix           string
 	hasTasks, hasCommand bool
 	// authority is nil for a cell without TLS.
-	authority                  *pki.KeyPair
-	replicaCount, gatewayCount int
+	authority                                *pki.KeyPair
+	replicaCount, standbyCount, gatewayCount int
 	// workerZones are the first of zones.
 	zones, workerZones zoneList
 	// shapesMembers and shapesWorkers say whose packets network nftables must delay or limit.
@@ -49,9 +49,9 @@ func newPlan(config *Config) (*plan, error) {
 		ProtocolVersion: agent.ProtocolVersion, System: config.System.Name(), Prefix: defaultPrefix,
 		ServeOptions: config.Script.Settings.ServeOptions,
 	}}
-	p.gatewayCount = config.Script.GatewayCount
-	if p.gatewayCount > 0 && config.System.Name() != system.Lockcell {
-		return nil, fmt.Errorf("system %s has no gateway-only members", config.System.Name())
+	p.gatewayCount, p.standbyCount = config.Script.GatewayCount, config.Script.StandbyCount
+	if p.gatewayCount+p.standbyCount > 0 && config.System.Name() != system.Lockcell {
+		return nil, fmt.Errorf("system %s has no gateway-only or standby members", config.System.Name())
 	}
 	if config.Script.Settings.GatewayCount > p.gatewayCount {
 		return nil, fmt.Errorf("%s: the variable gateways needs a startnodes step", config.Script.Name)

@@ -79,6 +79,7 @@ func (c *cell) restartProcess(ctx context.Context, r *replica, disk script.Disk)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c.recorder.recordRepair(r.faultIndex)
+	r.hasCaughtUp.Store(false)
 	var restart pendingRestart
 	c.recorder.update(func(run *history.Run) {
 		restart.index = len(run.Restarts)

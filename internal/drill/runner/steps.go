@@ -93,6 +93,10 @@ func (r *Runner) executeCellCommand(ctx context.Context, command any) error {
 		return r.cell.slowMembers(ctx, command)
 	case script.Heal:
 		return r.cell.healConditions(ctx)
+	case script.StartStandbys:
+		return r.cell.startStandbys(ctx, command.Count)
+	case script.Promote:
+		return r.cell.promoteStandbys(ctx, command)
 	case script.RemoveNode:
 		return r.cell.removeMember(ctx, command.Target)
 	case script.AddNode:

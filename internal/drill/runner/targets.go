@@ -10,15 +10,21 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 )
 
+var filterByGroup = map[script.Target]func(*replica) bool{
+	script.TargetAll:      func(*replica) bool { return true },
+	script.TargetGateways: func(r *replica) bool { return r.IsGatewayOnly },
+	script.TargetStandbys: func(r *replica) bool { return r.IsStandby },
+}
+
 // resolveTargets returns distinct replicas, in the order of targets. It resolves the targets that
 // denote one particular replica first, so that a random choice does not take that replica.
 func (c *cell) resolveTargets(ctx context.Context, targets ...script.Target) ([]*replica, error) {
 	if targets[0] == script.TargetZone {
 		return c.resolveZone(ctx)
 	}
-	if targets[0] == script.TargetAll || targets[0] == script.TargetGateways {
+	if isSelected := filterByGroup[targets[0]]; isSelected != nil {
 		return c.selectReplicas(func(r *replica) bool {
-			return r.hasState(stateRunning, statePaused) && (r.IsGatewayOnly || targets[0] == script.TargetAll)
+			return r.hasState(stateRunning, statePaused) && isSelected(r)
 		}), nil
 	}
 	selected := make([]*replica, len(targets))
@@ -54,7 +60,8 @@ func (c *cell) resolveTarget(ctx context.Context, target script.Target, excluded
 		return c.selectRandomReplica(target, excluded)
 	case script.TargetNext:
 		c.nextTargetIndex++
-		return c.replicas[(c.nextTargetIndex-1)%c.plan.replicaCount], nil
+		voters := c.selectReplicas(c.isVoter)
+		return voters[(c.nextTargetIndex-1)%len(voters)], nil
 	case script.TargetLast:
 		if c.lastTarget == nil {
 			return nil, errors.New("target last: no earlier step selected a replica")
@@ -68,7 +75,8 @@ func (c *cell) resolveTarget(ctx context.Context, target script.Target, excluded
 func (c *cell) selectRandomReplica(target script.Target, excluded []*replica) (*replica, error) {
 	for _, isEligible := range []func(*replica) bool{c.isAvailable, func(r *replica) bool { return r.hasState(stateRunning) }} {
 		candidates := c.selectReplicas(func(r *replica) bool {
-			return r.IsGatewayOnly == (target == script.TargetGateway) && isEligible(r) && !slices.Contains(excluded, r)
+			hasRole := r.IsGatewayOnly && target == script.TargetGateway || c.isVoter(r) && target != script.TargetGateway
+			return hasRole && isEligible(r) && !slices.Contains(excluded, r)
 		})
 		if len(candidates) > 0 {
 			return candidates[c.random.IntN(len(candidates))], nil
@@ -81,7 +89,7 @@ func (c *cell) selectRandomReplica(target script.Target, excluded []*replica) (*
 func (c *cell) isAvailable(r *replica) bool {
 	memberCount, connectedCount := 0, 0
 	for _, peer := range c.replicas {
-		if peer.IsGatewayOnly || peer.hasState(stateRemoved) {
+		if !c.isVoter(peer) || peer.hasState(stateRemoved) {
 			continue
 		}
 		memberCount++

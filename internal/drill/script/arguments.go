@@ -17,7 +17,7 @@ const maxMilliseconds = 1_000_000_000
 var (
 	optionPattern     = regexp.MustCompile(`^([A-Za-z_]+)=(.*)$`)
 	namePattern       = regexp.MustCompile(`^[\pL\pN_-]+$`)
-	memberNamePattern = regexp.MustCompile(`^[rg][1-9][0-9]{0,3}$`)
+	memberNamePattern = regexp.MustCompile(`^[rgs][1-9][0-9]{0,3}$`)
 	// separatorPattern matches what joins the parts of a list, a range or an option.
 	separatorPattern = regexp.MustCompile(`\s*(,|\.\.|=)\s*`)
 	operatorPattern  = regexp.MustCompile(`[<>=!]+`)
@@ -179,7 +179,7 @@ func (a argument) parseTarget() Target {
 	target := Target(a.toLowerCase())
 	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast, TargetGateway}
 	if target.isGroup() {
-		a.rejectValue("one member: all, gateways and zone are valid only as the whole list of a step's targets")
+		a.rejectValue("one member: all, gateways, standbys and zone are valid only as the whole list of a step's targets")
 	} else if !slices.Contains(roles, target) && !target.isName() {
 		a.rejectValue("primary, backup, any, next, last, gateway or a name such as r1 or g1")
 	}
@@ -202,10 +202,14 @@ func (a argument) parseTargets() []Target {
 }
 
 // isGroup reports whether t selects several members, and so cannot be part of a list.
-func (t Target) isGroup() bool { return t == TargetAll || t == TargetGateways || t == TargetZone }
+func (t Target) isGroup() bool {
+	return t == TargetAll || t == TargetGateways || t == TargetStandbys || t == TargetZone
+}
 
 func (t Target) isName() bool { return memberNamePattern.MatchString(string(t)) }
 
 func (t Target) selectsGateways() bool {
 	return t == TargetGateway || t == TargetGateways || t.isName() && t[0] == 'g'
 }
+
+func (t Target) selectsStandbys() bool { return t == TargetStandbys || t.isName() && t[0] == 's' }

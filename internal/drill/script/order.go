@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // maxValidatedStepCount bounds the work of validateOrder, which unrolls loops until their state repeats.
@@ -15,8 +16,9 @@ const maxValidatedStepCount = 5_000_000
 
 // cellCounts is the part of the state of a run that the script alone determines.
 type cellCounts struct {
-	// memberCount includes the gatewayCount gateway-only members.
-	memberCount, gatewayCount                  int
+	// memberCount includes the gateway-only and standby members.
+	memberCount, gatewayCount, standbyCount    int
+	isPromoted                                 bool
 	stoppedCount, removedCount                 int
 	hasBackgroundTask, hasShardGroup, hasFleet bool
 	hasPeak                                    bool
@@ -53,7 +55,7 @@ func validateOrder(script *Script) error {
 	if err := validator.validateSteps(script.Steps); err != nil {
 		return err
 	}
-	script.GatewayCount = validator.gatewayCount
+	script.GatewayCount, script.StandbyCount = validator.gatewayCount, validator.standbyCount
 	firstUse := 0
 	for step := range script.AllSteps() {
 		switch step.Command.(type) {
@@ -147,6 +149,15 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		return v.addGateways(v.script.Settings.GatewayCount)
 	case StartGateways:
 		return errors.Join(v.validateTargets(), v.addGateways(command.Count))
+	case StartStandbys:
+		if v.isPromoted {
+			return errors.New("startstandbys must precede promote")
+		}
+		err = v.validateTargets()
+		v.standbyCount += command.Count
+		return errors.Join(err, v.addMembers(command.Count))
+	case Promote:
+		return v.validatePromotion()
 	case StopNode:
 		err = v.validateTargets(command.Targets...)
 		v.stopped.add(command.Targets...)
@@ -161,6 +172,9 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		// A pause can end by itself, so the script does not determine the number of paused replicas.
 		_, err = v.validateRepair(command.Targets, "paused", v.paused, min(len(v.paused), 1)*v.memberCount)
 	case RemoveNode:
+		if v.isPromoted || command.Target.isName() && command.Target.selectsStandbys() {
+			return errors.New("removenode supports neither a standby member nor a promoted cell")
+		}
 		err = v.validateTargets(command.Target)
 		v.removed.add(command.Target)
 		v.removedCount++
@@ -172,6 +186,19 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		return v.validateTargets(TargetPrimary, TargetBackup)
 	}
 	return err
+}
+
+func (v *orderValidator) validatePromotion() error {
+	switch {
+	case v.isPromoted:
+		return errors.New("the standby members are already promoted: promote can run only once")
+	case !wire.IsPromotionSize(v.standbyCount):
+		return fmt.Errorf("the cell has %d standby members, expected 3 or 5 from startstandbys", v.standbyCount)
+	case v.removedCount > 0:
+		return errors.New("a member is removed: addnode must precede promote")
+	}
+	v.isPromoted = true
+	return nil
 }
 
 func (v *orderValidator) validateRevival(command ReviveNode) (err error) {
@@ -215,7 +242,7 @@ func (v *orderValidator) validateTargets(targets ...Target) error {
 	if runningCount := v.memberCount - v.stoppedCount - v.removedCount; len(targets) > runningCount {
 		return fmt.Errorf("the step needs %d running replicas, but %d of %d are running", len(targets), runningCount, v.memberCount)
 	}
-	if v.memberCount-v.gatewayCount == 1 && slices.Contains(targets, TargetBackup) {
+	if v.countReplicas() == 1 && !v.isPromoted && slices.Contains(targets, TargetBackup) {
 		return errors.New("a cell of one replica has no backup")
 	}
 	gatewayTargetCount := 0
@@ -236,15 +263,19 @@ func (v *orderValidator) validateTargets(targets ...Target) error {
 
 // validateName rejects a target that is the name of no member.
 func (v *orderValidator) validateName(target Target) error {
-	if !target.isName() {
+	if target == TargetStandbys && v.standbyCount == 0 {
+		return errors.New("the target standbys needs an earlier startstandbys step")
+	} else if !target.isName() {
 		return nil
 	}
 	number, _ := strconv.Atoi(string(target[1:]))
-	replicaCount := v.memberCount - v.gatewayCount
+	replicaCount := v.countReplicas()
 	switch {
+	case target.selectsStandbys() && number > v.standbyCount:
+		return fmt.Errorf("member %s does not exist in a cell with %d standby members", target, v.standbyCount)
 	case target.selectsGateways() && number > v.gatewayCount:
 		return fmt.Errorf("member %s does not exist in a cell with %d gateway-only members", target, v.gatewayCount)
-	case !target.selectsGateways() && number > replicaCount:
+	case !target.selectsGateways() && !target.selectsStandbys() && number > replicaCount:
 		return fmt.Errorf("replica %s does not exist in a cell of %d", target, replicaCount)
 	}
 	return nil
@@ -256,13 +287,21 @@ func (v *orderValidator) countTargets(targets []Target) int {
 		return v.memberCount
 	case TargetGateways:
 		return v.gatewayCount
+	case TargetStandbys:
+		return v.standbyCount
 	default:
 		return len(targets)
 	}
 }
 
+func (v *orderValidator) countReplicas() int { return v.memberCount - v.gatewayCount - v.standbyCount }
+
 func (v *orderValidator) addGateways(count int) error {
 	v.gatewayCount += count
+	return v.addMembers(count)
+}
+
+func (v *orderValidator) addMembers(count int) error {
 	v.memberCount += count
 	if v.memberCount > maxReplicaCount {
 		return fmt.Errorf("the cell would have %d members, expected at most %d", v.memberCount, maxReplicaCount)

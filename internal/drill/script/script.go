@@ -25,6 +25,8 @@ type Script struct {
 	Settings  Settings
 	// GatewayCount is the number of gateway-only members that the whole script starts.
 	GatewayCount int
+	// StandbyCount is the same for standby members.
+	StandbyCount int
 }
 
 // Step is one line of a script, or one block.
@@ -76,6 +78,8 @@ const (
 	// TargetGateway selects a random gateway-only member, and TargetGateways all of them.
 	TargetGateway  Target = "gateway"
 	TargetGateways Target = "gateways"
+	// TargetStandbys selects all members that startstandbys started, also after their promotion.
+	TargetStandbys Target = "standbys"
 	// TargetZone selects the members of the primary's zone. Most faults also apply to its workers.
 	TargetZone Target = "zone"
 	// TargetNext selects r1, r2 and so on in turn.
@@ -101,6 +105,8 @@ type Disk string
 const (
 	DiskKeep  Disk = "keep"
 	DiskEmpty Disk = "empty"
+	// DiskReboot keeps the directory, and removes what a reboot of the machine removes.
+	DiskReboot Disk = "reboot"
 	// DiskOld replaces the directory with an earlier copy.
 	DiskOld Disk = "old"
 	// DiskRollback is DiskOld with unchanged inode numbers, as after restoring a volume snapshot.
@@ -125,6 +131,13 @@ type (
 	StartGateways struct {
 		Count           int
 		WaitsUntilReady bool
+	}
+	// StartStandbys starts Count more standby members.
+	StartStandbys struct{ Count int }
+	// Promote makes the standby members the voters of a new cell.
+	Promote struct {
+		IsPlanned  bool
+		GrantDelay time.Duration
 	}
 	// StopNode ends replica processes.
 	StopNode struct {

@@ -45,16 +45,26 @@ var syntaxByKeyword = map[string]stepSyntax{
 			WaitsUntilReady: a.takeOption("wait", "true").parseChoice("true", "false") == "true",
 		}
 	}},
+	"startstandbys": {"N", func(a *arguments) any {
+		return StartStandbys{Count: a.takePositional("N").parseInteger(1, maxReplicaCount)}
+	}},
+	"promote": {"[planned=true|false] [grant_delay=MS]", func(a *arguments) any {
+		return Promote{
+			IsPlanned:  a.takeOption("planned", "false").parseChoice("true", "false") == "true",
+			GrantDelay: a.takeOption("grant_delay", "0").parseDuration(),
+		}
+	}},
 	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
 		return StopNode{
 			Targets: a.takePositional("TARGET").parseTargets(),
 			Mode:    StopMode(a.takeOption("mode", "kill").parseChoice("kill", "term", "silent")),
 		}
 	}},
-	"revivenode": {repairUsage + " [disk=keep|empty|old|rollback|corrupt]", func(a *arguments) any {
+	"revivenode": {repairUsage + " [disk=keep|reboot|empty|old|rollback|corrupt]", func(a *arguments) any {
 		return ReviveNode{
 			Targets: takeRepairTargets(a),
-			Disk:    Disk(a.takeOption("disk", "keep").parseChoice("keep", "empty", "old", "rollback", "corrupt")),
+			Disk: Disk(
+				a.takeOption("disk", "keep").parseChoice("keep", "reboot", "empty", "old", "rollback", "corrupt")),
 		}
 	}},
 	"pausenode":       {"TARGET[,TARGET...] [MS]", parsePauseNode},

@@ -53,6 +53,12 @@ type MembershipAdmin interface {
 	Administer(ctx context.Context, action wire.Administer_Action, member Member) error
 }
 
+// PromotionAdmin is an Admin that supports promote.
+type PromotionAdmin interface {
+	// SendPromotionRequest rejects a request that is not a step of a promotion.
+	SendPromotionRequest(ctx context.Context, request *wire.Request) (*wire.Response, error)
+}
+
 // Usage is what a replica reports about itself.
 type Usage struct {
 	GoroutineCount uint64
@@ -83,9 +89,9 @@ const (
 
 // Member is a replica and the ports at which it is reached.
 type Member struct {
-	Name          string
-	Host, Zone    string
-	IsGatewayOnly bool
+	Name                     string
+	Host, Zone               string
+	IsGatewayOnly, IsStandby bool
 	// Faults between replicas affect PeerPort and, with nftables, AuxiliaryPort.
 	PeerPort, AuxiliaryPort int
 	// Faults that include clients affect ClientPort and HTTPPort.
@@ -102,7 +108,7 @@ type TLSFiles struct{ CA, Certificate, Key string }
 type Launch struct {
 	// Executable is the agent's --server-binary, by default the running program.
 	Executable string
-	// Members are the advertised addresses of all replicas, and then of any gateway-only members.
+	// Members are the advertised addresses of all replicas, and then of any standby and gateway-only members.
 	// Members[Index] is this one.
 	Members []Member
 	Index   int
@@ -125,6 +131,8 @@ type Status struct {
 	IsPrimary bool
 	// IsSubscriber says that a gateway joins the cell by itself.
 	IsSubscriber bool
+	// IsStandby is true until the member's promotion. IsReplaced is true on a voter that has learned of a promotion.
+	IsStandby, IsReplaced bool
 	// IsReady is true on a caught-up voter that has a primary. Otherwise Problem gives the cause.
 	IsReady bool
 	Problem string
