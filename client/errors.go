@@ -44,7 +44,7 @@ var (
 var (
 	// ErrClosed follows Client.Close or Client.Abort.
 	ErrClosed = clientcore.ErrClosed
-	// ErrCellReplaced means that the cell was restored from a backup file. Sessions,
+	// ErrCellReplaced means that the cell was replaced by a restore or a promotion. Sessions,
 	// sequencers and watch cursors from before are invalid; new calls use the new cell.
 	ErrCellReplaced = clientcore.ErrCellReplaced
 	// ErrJeopardy means that the session's local lease deadline has passed.

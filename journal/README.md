@@ -19,6 +19,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [repeated-probes](repeated-probes.md): A repeated Raft probe has no entries.
 - [large-state-catch-up](large-state-catch-up.md): How a replica catches up with a state of many gigabytes. **Partly superseded** by [confirmed-answers](confirmed-answers.md).
 - [generations](generations.md): A restored cell counts 2⁴⁵ ahead, so the cell that it replaced cannot outrank it.
+- [standby-members](standby-members.md): A subscriber in another region keeps a durable copy, and a promotion is a restore in place.
 - [choosing-a-survivor](choosing-a-survivor.md): After the loss of a majority, the latest term wins over the longest log.
 
 ## Reads, writes and leases

@@ -13,7 +13,7 @@ var (
 	// ErrClosed is the cause of a Failure after Close.
 	ErrClosed = errors.New("client is closed")
 	// ErrCellReplaced is the cause of a Failure after the endpoints began to serve a restored copy of the cell.
-	ErrCellReplaced = errors.New("the cell was restored from a backup file, so its earlier state is invalid")
+	ErrCellReplaced = errors.New("a restore or a promotion has replaced the cell, so its earlier state is invalid")
 )
 
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
