@@ -106,12 +106,16 @@ func scanBranch[V history.Visitor](ctx context.Context, a *analysis, newVisitor 
 	return visitors, failures
 }
 
+// StandbyLag is the age, at Time, of the oldest revision that a standby member lacked.
+type StandbyLag struct{ Time, Duration time.Duration }
+
 // measureStandbyLags counts from the first time at which a client saw a revision. It omits the samples during a
 // promotion, and those that lack only what it lost.
-func (a *analysis) measureStandbyLags() (lags []time.Duration) {
+func (a *analysis) measureStandbyLags() (lags []StandbyLag) {
 	for _, sample := range a.run.StandbySamples {
 		if a.branch == nil || sample.Time < a.branch.Start && sample.Revision < a.branch.Revision {
-			lags = append(lags, max(sample.Time-a.frontier.findCommitBound(sample.Revision+1), 0))
+			age := sample.Time - a.frontier.findCommitBound(sample.Revision+1)
+			lags = append(lags, StandbyLag{sample.Time, max(age, 0)})
 		}
 	}
 	return lags

@@ -65,8 +65,7 @@ type Result struct {
 	MajorityLoss                    time.Duration
 	certainOutages, possibleOutages intervalSet
 
-	// StandbyLags has, for each sample of a standby member, the age of the oldest revision that it lacked.
-	StandbyLags []time.Duration
+	StandbyLags []StandbyLag
 	Promotion   PromotionResult
 }
 

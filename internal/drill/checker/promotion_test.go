@@ -79,5 +79,6 @@ func TestMeasuresStandbyLag(t *testing.T) {
 			{Time: getInstantAtMs(150), Revision: 1}, {Time: getInstantAtMs(250), Revision: 0},
 		}
 	})
-	require.Equal(t, []time.Duration{0, 150 * time.Millisecond}, result.StandbyLags)
+	expected := []StandbyLag{{getInstantAtMs(150), 0}, {getInstantAtMs(250), 150 * time.Millisecond}}
+	require.Equal(t, expected, result.StandbyLags)
 }

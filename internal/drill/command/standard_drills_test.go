@@ -19,6 +19,7 @@ func TestSmallStandardDrillsKeepThePromises(t *testing.T) {
 	}
 	t.Parallel()
 	const fleet = "workers=12 gateways=1 "
+	const region = "workers=6 files=100 warmup=0 observation=0 "
 	const reference = "workers=20 files=100 "
 	for _, test := range []struct {
 		drill, variables string
@@ -38,8 +39,8 @@ func TestSmallStandardDrillsKeepThePromises(t *testing.T) {
 		{"slow-member", reference + "target=primary duration=300 adaptation=0", false, requireFaults},
 		{"packet-loss", reference + "faults=1 warmup=0", true, requireFailovers},
 		{"regions", reference + "faults=1 warmup=0", true, requireFailovers},
-		{"region-loss", "workers=6 files=100 faults=1 observation=0 scenario=reboot", true, requirePromotion},
-		{"region-loss", "workers=6 files=100 faults=0 observation=0 scenario=cut_off network=proxy", false, requireLoss},
+		{"region-loss", region + "faults=1 scenario=reboot", true, requirePromotion},
+		{"region-loss", region + "faults=0 scenario=cut_off network=proxy", false, requireLoss},
 	} {
 		t.Run(test.drill, func(t *testing.T) {
 			t.Parallel()

@@ -54,6 +54,7 @@ func analyzeRun(ctx context.Context, directory string, run *history.Run, options
 		return nil, err
 	}
 	r.setShardSummaries(run, result)
+	r.setStandbyLags(run, result.StandbyLags)
 	r.setElections(run, elections)
 	r.Check = CheckSummary{version.String(), len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
 	r.RunPhases = append(r.RunPhases, newCheckPhase(r))
@@ -87,7 +88,6 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		HealthySessionsInJeopardy: result.HealthySessionsInJeopardy,
 		TakeoverMs:                summarizeTakeovers(result.Takeovers),
 		RestartMs:                 summarizeRestarts(run.Restarts),
-		StandbyLagMs:              summarizeLags(result.StandbyLags),
 		Promotion:                 summarizePromotion(run.Promotion, result.Promotion),
 		MajorityLossMs:            history.ConvertToMs(result.MajorityLoss),
 		Command:                   summarizeCommand(run),

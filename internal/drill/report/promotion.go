@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/checker"
@@ -36,10 +37,21 @@ func summarizePromotion(promotion *history.Promotion, result checker.PromotionRe
 	}
 }
 
-func summarizeLags(lags []time.Duration) Quantiles {
+func (r *Report) setStandbyLags(run *history.Run, lags []checker.StandbyLag) {
+	r.StandbyLagMs = summarizeLags(lags, spanList{{math.MinInt64, math.MaxInt64}})
+	for name, spans := range groupTimers(run) {
+		phase := r.Timers[name]
+		phase.StandbyLagMs = summarizeLags(lags, spans)
+		r.Timers[name] = phase
+	}
+}
+
+func summarizeLags(lags []checker.StandbyLag, spans spanList) Quantiles {
 	distribution := newHistogram(reportSignificantDigits)
 	for _, lag := range lags {
-		distribution.add(lag)
+		if spans.contains(lag.Time) {
+			distribution.add(lag.Duration)
+		}
 	}
 	return distribution.computeQuantiles()
 }

@@ -60,8 +60,7 @@ type Report struct {
 	Command CommandSummary `json:"command"`
 	Mirror  MirrorSummary  `json:"mirror"`
 
-	StandbyLagMs Quantiles        `json:"standby_lag_ms"`
-	Promotion    PromotionSummary `json:"promotion"`
+	Promotion PromotionSummary `json:"promotion"`
 
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`
@@ -100,6 +99,7 @@ type Phase struct {
 	Members                    []MemberUsage               `json:"members"`
 	ZoneTraffic                ZoneTraffic                 `json:"zone_traffic"`
 	Shards                     ShardSummary                `json:"shards"`
+	StandbyLagMs               Quantiles                   `json:"standby_lag_ms"`
 }
 
 // BystanderSummary describes the operations of the tasks with bystander=true. The other figures include them too.
