@@ -115,7 +115,7 @@ func TestEachCommandIsChecked(t *testing.T) {
 }
 
 func TestBatchCannotClaimAnotherKindOfMember(t *testing.T) {
-	registration := &logwire.Registration{Name: "g1", IsMember: true}
+	registration := &logwire.Registration{Name: "g1", IsMember: true, IsStandby: true, SealsCell: true, IsRemoval: true}
 	batch := &logwire.CommandBatch{GatewayNonce: 7, Registration: wire.AppendMessage(nil, registration)}
 	message := &peerwire.PeerMessage{IsForParent: true, CommandBatch: wire.AppendMessage(nil, batch)}
 	batch = decodeBatch(t, newFilter(nil).SelectPermitted(message))
@@ -123,6 +123,7 @@ func TestBatchCannotClaimAnotherKindOfMember(t *testing.T) {
 	registration = &logwire.Registration{}
 	require.NoError(t, registration.UnmarshalVT(batch.Registration))
 	require.True(t, registration.IsRestricted && !registration.IsMember)
+	require.False(t, registration.IsStandby || registration.SealsCell || registration.IsRemoval)
 
 	message.CommandBatch = message.CommandBatch[:len(message.CommandBatch)-1]
 	require.Nil(t, newFilter(nil).SelectPermitted(message), "a truncated batch")
