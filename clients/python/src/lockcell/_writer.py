@@ -43,6 +43,8 @@ class Writer:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._creation_lock = transport.runtime.create_lock()
+        # A write that queues here has no ID yet, and delays no read.
+        self._limiter = transport.runtime.create_request_limiter()
         self._write_count = 0
         # The IDs of cancelled writes, each with the _write_count until which its result is kept.
         self._cancelled_ids: deque[tuple[int, NumberedId]] = deque()
@@ -51,7 +53,10 @@ class Writer:
     async def send(self, request: Request, request_id: str | None) -> Response:
         try:
             if request_id is None:
-                return await self._send_new(request)
+                deadline, cell_id = read_clock() + self._transport.timeout, self._transport.cell_id
+                return await self._limiter.run(
+                    lambda: self._send_new(request, cell_id, deadline), self._transport.timeout
+                )
             return await self._send_repeatable(request, request_id)
         except asyncio.CancelledError as cancellation:
             # This applies unless an inner handler has found that a copy may have been executed.
@@ -92,9 +97,8 @@ class Writer:
         if lease := self._lease:
             lease.renew_until = 0
 
-    async def _send_new(self, request: Request) -> Response:
+    async def _send_new(self, request: Request, cell_id: str | None, deadline: float) -> Response:
         self._transport.check_not_inherited()
-        deadline, cell_id = read_clock() + self._transport.timeout, self._transport.cell_id
         self._write_count += 1
         while self._cancelled_ids and self._cancelled_ids[0][0] < self._write_count:
             _, cancelled_id = self._cancelled_ids.popleft()
