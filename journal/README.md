@@ -118,6 +118,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [mirrors](mirrors.md): A mirror shows only whole revisions.
 - [java-client](java-client.md): The Java client answers a delay with a health check.
 - [python-asyncio](python-asyncio.md): Both Python APIs run the same coroutines.
+- [python-speed](python-speed.md): Python threads are limited by the handover of the GIL.
 - [mirror-directory](mirror-directory.md): A mirror verifies and repairs its directory.
 
 ## HTTP

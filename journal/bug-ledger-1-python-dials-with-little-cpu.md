@@ -37,4 +37,5 @@ process delays the escape from a paused replica. With the second, so does a load
 **With the faster client.** Each request now costs under half of the CPU time. In one run each with 6% of the time, 60 of 150 sessions expired instead of 106. With 180 sessions of 90 clients,
 the threaded API lost 67 and asyncio 27, so the GIL is not the only cause. With asyncio, the renewals abandoned 650 handshakes during the pause. After it they completed 530, where 30 clients needed one.
 One iteration of the event loop then took 8 s, which also delayed the renewals on open connections. Keeping a handshake that has timed out, and starting no other while it is unanswered, did not help
-(108 expired): the dials of the first seconds all start before one has timed out. The next thing to try is a limit on the dials of the whole process. `test_scarce_cpu.py` has the expected failures.
+(108 expired): the dials of the first seconds all start before one has timed out. Letting no renewal of the process dial an address that has an overdue dial cut the abandoned handshakes to 140, but 27 sessions still expired, and 39 of 150 with threads.
+Neither was kept. `test_scarce_cpu.py` has the expected failures.

@@ -15,4 +15,4 @@ every library at once. An adapter has 170 to 320 lines.
 `session_expired`. The scenario permits both, because Go's error is released. My scenario also assumed that a revoked session fails its next acquire. It lives
 until its lease ends, and only its renewals fail.
 
-**Not covered.** Elections, because Python has none, and the choice of a member, because the suite cannot see which one a client uses.
+**Not covered.** Elections, which each library tests by itself, and the choice of a member, because the suite cannot see which one a client uses.

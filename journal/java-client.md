@@ -39,6 +39,11 @@ The widest gaps are in the concurrent transfers of large files, up to 2.1 times.
 I have not measured how much each of these contributes. Reading each body into one array of its final size, which saves two copies, was not kept: 2,000 large reads on
 two cores took 1.5-3.6 s with it and 1.9-2.9 s without, apart from the first round.
 
-**Under kills.** In one run, 1,000 clients in two JVMs each held a lock and made two calls a second, under TLS, while the primary was killed ten times. The machine's 12 cores were
-short of CPU. The p99 of the two JVMs was 147 and 180 ms, with no error and no jeopardy. The drill's 1,000 Go workers had 235 ms in the same run. That is no exact comparison: they
-ran the task `counter`, and the last Java clients started halfway through the 30 s.
+**Under kills.** 1,000 Java clients in two JVMs and 1,000 Go workers of the drill ran side by side, under TLS, while the primary of five replicas was killed ten times in 30 s. Each group made 1,000 writes of 100 bytes
+and 1,000 reads a second, and each Java client also held a lock that fenced its writes. All processes shared 12 cores. No call failed, and no Java session was in jeopardy.
+
+| Run | p99 of Go (ms) | p99 of the two JVMs (ms) |
+|---|---|---|
+| 1 | 21 | 22, 22 |
+| 2 | 54 | 54, 50 |
+| 3 | 31 | 31, 31 |
