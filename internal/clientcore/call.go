@@ -316,7 +316,7 @@ func (p *Pool) setSendTime(c *connection, sent sentCopy, sendTime time.Duration)
 		return
 	}
 	if call.sentAt = sendTime; call.Request.GetRenewSessions().GetDeferrable() {
-		call.sentAt += wire.MaxRenewalDeferral
+		call.sentAt += wire.MaxRenewalDeferral + p.getRenewalAllowance(c)
 	}
 	call.sentAt += call.Request.GetGetTraffic().GetMaxDelay()
 	p.timers.moveCall(call, call.sentAt+p.roundTrip.getBound())

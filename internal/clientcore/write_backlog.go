@@ -54,6 +54,15 @@ func (c *connection) getOverloadDelay() time.Duration {
 	return c.getSendInterval()
 }
 
+// getRenewalAllowance returns by how much the timeouts of a renewal on c start later. A client that writes nothing has
+// no latency of its own from which to learn that its gateway is busy.
+func (p *Pool) getRenewalAllowance(c *connection) time.Duration {
+	if c.credit.GetHasWriteBacklog() {
+		return p.scaleToLease(maxProbeDelay)
+	}
+	return 0
+}
+
 // probeWhenQuiet probes c if no frame has arrived for delay, and returns when to check again.
 func (p *Pool) probeWhenQuiet(c *connection, delay, now time.Duration) time.Duration {
 	if now < c.receivedAt+delay {

@@ -105,3 +105,12 @@ func TestWritesWaitForAnOverdueWriteButReadsDoNot(t *testing.T) {
 	f.runFor(backlogLatency)
 	require.NotNil(t, write.Response)
 }
+
+func TestLateRenewalsOfAnIdleClientCauseNoHedgeInABacklog(t *testing.T) {
+	f, _, active := newSingleClient()
+	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true}
+	f.runFor(keepaliveInterval)
+	active.extraDelay = maxProbeDelay
+	f.runFor(wire.DefaultSessionLease)
+	require.Zero(t, f.hedgeCount)
+}
