@@ -297,7 +297,9 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	sent.lane, sent.costBytes = call.Request.ComputeCost()
 	p.sendFrame(target, call.Request)
 	target.heldBytes[sent.lane] += sent.costBytes
-	target.recordWriteSend(call, now)
+	if isSmallWrite(call) {
+		target.writes.recordSend(now)
+	}
 	call.connection = target
 	call.copies.RecordSend()
 	flushTime := target.getFlushTime()
@@ -333,7 +335,9 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	if lateness < source.lateness || !call.Request.GetRenewSessions().GetDeferrable() {
 		source.lateness = lateness
 	}
-	source.recordWriteReply(sent, now)
+	if isSmallWrite(call) {
+		source.writes.recordReply(now-sent.sentAt, source.credit.GetHasWriteBacklog(), now)
+	}
 	source.lateReplyLatency = 0
 	if now-sent.sentAt > p.roundTrip.getBound() && !call.Request.GetRenewSessions().GetDeferrable() {
 		source.lateReplyLatency = min(now-sent.sentAt, maxProbeDelay)

@@ -57,13 +57,7 @@ type connection struct {
 	lateness time.Duration
 	// lateReplyLatency is the latency of the latest reply if that was overdue, and otherwise 0.
 	lateReplyLatency time.Duration
-	// writeLatency is that of the latest general write, or a lower bound for an unanswered one.
-	writeLatency time.Duration
-	// The smallWriteCount unanswered small writes have had no reply since writeProgressAt.
-	smallWriteCount int
-	writeProgressAt time.Duration
-	// isWindowFull is set while a write waits in the client.
-	isWindowFull bool
+	writes           writeWindow
 	// overdueSince is 0 unless a call has become overdue since the latest frame.
 	overdueSince time.Duration
 

@@ -20,9 +20,6 @@ const (
 const (
 	maxQueueingDelay = 400 * time.Millisecond
 	minWindowBytes   = 32 * wire.RequestOverheadBytes
-	// In a write backlog, the calls that have waited for credit leave once refillBytes or the whole window are free.
-	// They then share a packet, and so do their replies.
-	refillBytes = 16 * wire.RequestOverheadBytes
 	// smallWriteBytes is the part of a window that reads leave free, so that a small write waits for none of them.
 	smallWriteBytes = wire.RequestOverheadBytes + 1<<10
 )
@@ -101,12 +98,10 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 			case general:
 				p.isReadNext = general != readQueue
 			}
-			p.active.isWindowFull = p.active.isWindowFull && index != general
 			p.planCall(queue[0], now)
 			return true
 		}
 	}
-	p.active.isWindowFull = len(p.queues[wire.LaneGeneral]) > 0
 	return false
 }
 
@@ -133,9 +128,6 @@ func (p *Pool) hasCredit(c *connection, call *Call) bool {
 	}
 	if lane == wire.LaneGeneral && c.heldBytes[lane] > 0 && p.sumGeneralBytes()+costBytes > p.windowBytes {
 		return false
-	}
-	if c.isWindowFull && c.hasWriteBacklog() && isGeneralWrite(call) {
-		costBytes = max(costBytes, refillBytes)
 	}
 	return c.credit.Allows(lane, c.heldBytes[lane], costBytes) || defect.IsEnabled(defect.IgnoreCredit)
 }

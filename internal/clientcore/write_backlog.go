@@ -23,12 +23,12 @@ func isGeneralWrite(call *Call) bool {
 // recordUnansweredWrite counts the wait of call up to the latest frame, so a silent gateway extends no timeout.
 func (c *connection) recordUnansweredWrite(call *Call) {
 	if isGeneralWrite(call) {
-		c.writeLatency = max(c.writeLatency, c.receivedAt-call.sentAt)
+		c.writes.latency = max(c.writes.latency, c.receivedAt-call.sentAt)
 	}
 }
 
 func (c *connection) hasWriteBacklog() bool {
-	return c.credit.GetHasWriteBacklog() && c.writeLatency >= minProbeDelay
+	return c.credit.GetHasWriteBacklog() && c.writes.latency >= minProbeDelay
 }
 
 // isInWriteBacklog is false once another call has shown that the gateway has stalled.
@@ -39,9 +39,9 @@ func (c *connection) isInWriteBacklog(call *Call, now time.Duration) bool {
 // watchBackloggedWrite probes the gateway of call when that is due, and returns when to check again.
 func (p *Pool) watchBackloggedWrite(call *Call, now time.Duration) time.Duration {
 	c := call.connection
-	delay := min(max(backlogProbeFactor*c.writeLatency, maxStallDelay), keepaliveInterval)
+	delay := min(max(backlogProbeFactor*c.writes.latency, maxStallDelay), keepaliveInterval)
 	if now >= c.receivedAt+delay {
-		c.writeLatency = max(c.writeLatency, now-call.sentAt) // It extends the timeout of the probe.
+		c.writes.latency = max(c.writes.latency, now-call.sentAt) // It extends the timeout of the probe.
 	}
 	return p.probeWhenQuiet(c, delay, now)
 }
@@ -49,7 +49,7 @@ func (p *Pool) watchBackloggedWrite(call *Call, now time.Duration) time.Duration
 // getOverloadDelay returns how much later than usual a gateway with a full link or a write backlog may answer.
 func (c *connection) getOverloadDelay() time.Duration {
 	if c.hasWriteBacklog() {
-		return max(c.getSendInterval(), min(2*c.writeLatency, maxBacklogDelay))
+		return max(c.getSendInterval(), min(2*c.writes.latency, maxBacklogDelay))
 	}
 	return c.getSendInterval()
 }
@@ -74,27 +74,9 @@ func (p *Pool) probeWhenQuiet(c *connection, delay, now time.Duration) time.Dura
 
 func isSmallWrite(call *Call) bool { return isGeneralWrite(call) && !call.Request.IsLargeWrite() }
 
-func (c *connection) recordWriteSend(call *Call, now time.Duration) {
-	if !isSmallWrite(call) {
-		return
-	}
-	if c.smallWriteCount == 0 {
-		c.writeProgressAt = now
-	}
-	c.smallWriteCount++
-}
-
-func (c *connection) recordWriteReply(sent sentCopy, now time.Duration) {
-	if isSmallWrite(sent.call) {
-		c.smallWriteCount--
-		c.writeProgressAt, c.writeLatency = now, now-sent.sentAt
-	}
-}
-
-// holdsWrite reports whether call waits for a reply to the earlier writes. A smaller window would arrive too late at
-// the start of an overload.
+// holdsWrite reports whether call is a write that waits for replies to the earlier ones.
 func (c *connection) holdsWrite(call *Call, now time.Duration) bool {
-	return c.smallWriteCount > 0 && now-c.writeProgressAt > maxQueueingDelay+c.getSendInterval() && isGeneralWrite(call)
+	return isGeneralWrite(call) && c.writes.isClosed(maxQueueingDelay+c.getSendInterval(), now)
 }
 
 // getWriteHedgeTime probes target first if call is a write whose gateway is silent. An overloaded cell answers all

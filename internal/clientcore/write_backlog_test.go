@@ -18,13 +18,11 @@ func newWrite() *wire.Request {
 	}
 }
 
-// newBackloggedClient returns a client whose window holds three writes, and whose last write took backlogLatency.
+// newBackloggedClient returns a client whose last write took backlogLatency.
 func newBackloggedClient(t *testing.T) (f *fleet, c *modelClient, active *modelGateway) {
 	t.Helper()
 	f, c, active = newSingleClient()
-	active.credit = &wire.Credit{
-		WindowBytes: 4 * wire.RequestOverheadBytes, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true,
-	}
+	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true}
 	active.generalDelay = backlogLatency
 	write := c.startCall(newWrite())
 	f.runFor(backlogLatency + normalLatency)
@@ -54,16 +52,18 @@ func TestBackloggedWriteIsHedgedWhenItsGatewayFallsSilent(t *testing.T) {
 }
 
 func TestWritesThatWaitInABacklogSharePackets(t *testing.T) {
-	const writeCount, renewalCount = 30, 8
+	const writeCount, renewalCount = 30, 12
 	f, c, _ := newBackloggedClient(t)
 	var last *Call
 	for range writeCount {
 		last = c.startCall(newWrite())
 		f.runFor(10 * time.Millisecond)
 	}
-	f.runFor(writeCount / 3 * (backlogLatency + 2*normalLatency))
+	c.startCall(newRead())
+	require.Len(t, c.pool.active.copies, minWriteCount+1, "the read has passed the writes")
+	f.runFor(writeCount / minWriteCount * (backlogLatency + 2*normalLatency))
 	require.NotNil(t, last.Response)
-	require.LessOrEqual(t, f.packetCount-f.probeCount-renewalCount, writeCount/2)
+	require.LessOrEqual(t, f.packetCount-f.probeCount-renewalCount, writeCount/minWriteCount+2)
 }
 
 func TestWriteIsNotHedgedWhileAllGatewaysAnswerLate(t *testing.T) {
@@ -113,4 +113,15 @@ func TestLateRenewalsOfAnIdleClientCauseNoHedgeInABacklog(t *testing.T) {
 	active.extraDelay = maxProbeDelay
 	f.runFor(wire.DefaultSessionLease)
 	require.Zero(t, f.hedgeCount)
+}
+
+func TestWriteWindowOpensWithTheFirstPromptReply(t *testing.T) {
+	f, c, active := newBackloggedClient(t)
+	active.generalDelay = 0
+	var last *Call
+	for range 30 {
+		last = c.startCall(newWrite())
+	}
+	f.runFor(2*normalLatency + networkDelay)
+	require.NotNil(t, last.Response)
 }

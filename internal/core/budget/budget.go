@@ -40,7 +40,7 @@ type Budget struct {
 	latestLatency, leastLatency time.Duration
 	// backlogSince is 0 unless every reservation since then has had a backlog.
 	backlogSince time.Duration
-	rates        rateMeter
+	rates        RateMeter
 }
 
 type reservation struct {
@@ -69,7 +69,7 @@ func New(estimate Estimate) Budget {
 
 // GetEstimate returns the current estimate.
 func (b *Budget) GetEstimate() Estimate {
-	return Estimate{b.limitBytes, b.rates.getPeakBytesPerSecond(), b.baseLatency}
+	return Estimate{b.limitBytes, b.rates.GetPeakBytesPerSecond(), b.baseLatency}
 }
 
 func clampLimit(limitBytes int) int { return min(max(limitBytes, minBytes), maxBytes) }
@@ -85,7 +85,7 @@ func (b *Budget) GetCapacityBytes(duration time.Duration) int {
 // GetQueuelessBytes returns what the pipeline holds at its recent peak rate if no data waits in it. That is twice the
 // product of the rate and the least latency, so a rate that this value limits can still grow.
 func (b *Budget) GetQueuelessBytes() int {
-	return int(2 * float64(b.rates.getPeakBytesPerSecond()) * b.leastLatency.Seconds())
+	return int(2 * float64(b.rates.GetPeakBytesPerSecond()) * b.leastLatency.Seconds())
 }
 
 // getTargetLatency allows twice the base latency, because data can just miss a sync or a batch.
@@ -111,7 +111,7 @@ func (b *Budget) getSustainedBytes(now, latency time.Duration) int {
 	if latency > maxSustainedLatency || b.backlogSince != 0 && now-b.backlogSince > maxSustainedTime {
 		return 0
 	}
-	return int(sustainedShare * float64(b.rates.getPeakBytesPerSecond()) * latency.Seconds())
+	return int(sustainedShare * float64(b.rates.GetPeakBytesPerSecond()) * latency.Seconds())
 }
 
 // Reserve records that sizeBytes enter the pipeline, whatever the limit. hasBacklog says that more data waits for the
@@ -158,6 +158,6 @@ func (b *Budget) CompleteOldest(now time.Duration) {
 		b.limitBytes = max(b.limitBytes, min(b.limitBytes+oldest.sizeBytes, measuredBytes))
 	}
 	b.latestLatency = latency
-	b.rates.recordCompletion(now, oldest.sizeBytes)
+	b.rates.RecordCompletion(now, oldest.sizeBytes)
 	b.limitBytes = clampLimit(max(b.limitBytes, b.getSustainedBytes(now, latency)))
 }

@@ -11,8 +11,8 @@ const (
 	ratePeriodCount = 8
 )
 
-// rateMeter keeps the rates of the latest periods. Only a completion ends a period, so an outage freezes the result.
-type rateMeter struct {
+// RateMeter keeps the rates of the latest periods. Only a completion ends a period, so an outage freezes the result.
+type RateMeter struct {
 	bytesPerSecond [ratePeriodCount]int
 	periodCount    int
 	// The current period began at startedAt, which is 0 before the first completion.
@@ -20,12 +20,13 @@ type rateMeter struct {
 	completedBytes int
 }
 
-func newRateMeter(bytesPerSecond int) (m rateMeter) {
+func newRateMeter(bytesPerSecond int) (m RateMeter) {
 	m.bytesPerSecond[ratePeriodCount-1] = bytesPerSecond
 	return m
 }
 
-func (m *rateMeter) recordCompletion(now time.Duration, sizeBytes int) {
+// RecordCompletion adds sizeBytes to the current period.
+func (m *RateMeter) RecordCompletion(now time.Duration, sizeBytes int) {
 	m.completedBytes += sizeBytes
 	switch elapsed := now - m.startedAt; {
 	case m.startedAt == 0:
@@ -38,4 +39,5 @@ func (m *rateMeter) recordCompletion(now time.Duration, sizeBytes int) {
 	m.startedAt, m.completedBytes = now, 0
 }
 
-func (m *rateMeter) getPeakBytesPerSecond() int { return slices.Max(m.bytesPerSecond[:]) }
+// GetPeakBytesPerSecond returns the highest rate of the latest periods.
+func (m *RateMeter) GetPeakBytesPerSecond() int { return slices.Max(m.bytesPerSecond[:]) }

@@ -173,7 +173,7 @@ func (g *Gateway) answerCall(call *Call, response *wire.Response, chargedBytes i
 		return
 	}
 	call.Timeline.RecordEnd(g.now)
-	g.charge(call.Client.account, call.lane, -call.costBytes)
+	g.returnCredit(call, !response.GetError().GetCode().IsRetryable())
 	g.releaseShare(call, response.Error == nil)
 	g.send(Reply{Origin: call.Origin, Response: response, ChargedBytes: chargedBytes, IsLast: true})
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	logbudget "github.com/rookline/lockcell/internal/core/budget"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,8 +18,8 @@ import (
 // A window is under half of that threshold, so the requests in flight are still admitted after it has shrunk.
 // It is a power of two, so it rarely changes.
 //
-// The budget bounds memory, and would take seconds to work off. Above 1/backlogDivisor of it, the accounts with
-// unanswered requests therefore get equal windows that add up to that part. These double again once half of it is free.
+// The budget bounds memory, and would take seconds to work off. Above a target backlog, the accounts with unanswered
+// requests therefore get equal windows that add up to that target. These double again once half of it is free.
 const (
 	shareDivisor   = 7
 	windowDivisor  = 16
@@ -33,10 +34,6 @@ const (
 	// is half of the time after which a client can hedge it. A gateway that completes nothing thus reports none.
 	writeBacklogLatency  = 150 * time.Millisecond
 	writeBacklogDuration = time.Second
-	// The windows shrink while writes take over maxBacklogLatency, so that they wait in their clients and none is
-	// refused. minBacklogWindowBytes still lets two or three of them share a packet.
-	maxBacklogLatency     = time.Second
-	minBacklogWindowBytes = 4 * wire.RequestOverheadBytes
 )
 
 // budget is a wire.Lane, or one of these.
@@ -76,8 +73,9 @@ type admission struct {
 	// credit is immutable. The clients of a principal whose requests all fit in lightCredit's window get that instead, so
 	// that the connections of another principal do not shrink their windows.
 	credit, lightCredit *wire.Credit
-	// writeLatency is that of the latest write that has extended writeBacklogUntil.
-	writeBacklogUntil, writeLatency time.Duration
+	writeBacklogUntil   time.Duration
+	// completions measures the cost of the answered requests of wire.LaneGeneral.
+	completions logbudget.RateMeter
 }
 
 func newAdmission(limits Limits) admission {
@@ -133,24 +131,29 @@ func (a *admission) charge(owner *account, kind budget, amount int) {
 	a.total[kind] += amount
 }
 
+// returnCredit follows the response to call. hasResult is false for a refusal, which shows no capacity.
+func (g *Gateway) returnCredit(call *Call, hasResult bool) {
+	g.charge(call.Client.account, call.lane, -call.costBytes)
+	if hasResult && call.lane == wire.LaneGeneral {
+		g.completions.RecordCompletion(g.now, call.costBytes)
+	}
+}
+
 // recordWriteLatency takes the response to a mutation.
 func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
 	code := response.GetError().GetCode()
 	hasResult := !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN
 	isLate := g.now-call.admittedAt >= writeBacklogLatency
 	if hasResult && isLate && call.lane == wire.LaneGeneral && !call.routed.Request.IsLargeWrite() {
-		g.writeBacklogUntil, g.writeLatency = g.now+writeBacklogDuration, g.now-call.admittedAt
+		g.writeBacklogUntil = g.now + writeBacklogDuration
 	}
 }
 
-// getTargetBacklogBytes bounds the backlog by its memory and, in a write backlog, by its duration.
+// getTargetBacklogBytes returns what the gateway has recently completed in a second, within the bounds of its memory.
+// A smaller backlog would hold the clients below that rate whenever a stall delays their requests.
 func (g *Gateway) getTargetBacklogBytes() int {
-	targetBytes := g.limit[wire.LaneGeneral] / backlogDivisor
-	if g.now >= g.writeBacklogUntil {
-		return targetBytes
-	}
-	timelyBytes := int(time.Duration(g.total[wire.LaneGeneral]) * maxBacklogLatency / g.writeLatency)
-	return min(targetBytes, max(timelyBytes, g.activeCount*minBacklogWindowBytes))
+	limitBytes := g.limit[wire.LaneGeneral]
+	return min(max(g.completions.GetPeakBytesPerSecond(), limitBytes/backlogDivisor), limitBytes/2)
 }
 
 func (g *Gateway) updateCredit(isNewPeriod bool) {

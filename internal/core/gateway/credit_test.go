@@ -223,26 +223,3 @@ func TestWriteBacklogIsReportedOnlyWhileLateWritesComplete(t *testing.T) {
 	require.True(t, completeWriteAfter(time.Second))
 	require.True(t, completeWriteAfter(writeBacklogDuration+ProbePeriod))
 }
-
-func TestWindowsShrinkOnlyWhileWritesTakeOverASecond(t *testing.T) {
-	for latency, isShrunk := range map[time.Duration]bool{maxBacklogLatency / 2: false, 4 * maxBacklogLatency: true} {
-		h := newHarness(t, Limits{})
-		h.isHolding = true
-		first, initialBytes := h.connect(), h.GetHello().Credit.WindowBytes
-		first.send(newPut(0, "/file"))
-		h.runFor(latency)
-		for range 20 {
-			for c, count := h.connect(), 0; count < 10; count++ {
-				c.send(newPut(0, "/file"))
-			}
-		}
-		h.routed[0].Done(new(wire.Response))
-		h.routed = h.routed[1:]
-		h.runFor(ProbePeriod)
-		if windowBytes := h.GetHello().Credit.WindowBytes; isShrunk {
-			require.EqualValues(t, minBacklogWindowBytes, windowBytes)
-		} else {
-			require.Greater(t, windowBytes, initialBytes/4)
-		}
-	}
-}

@@ -230,7 +230,7 @@ func (g *Gateway) finishRead(call *Call, isSent bool) {
 	c.account.recordReadCost(call.sizeBytes)
 	chargedBytes := c.computeCharge(response, call.sizeBytes)
 	if isSent {
-		g.charge(c.account, call.lane, -call.costBytes)
+		g.returnCredit(call, true)
 		g.releaseShare(call, true)
 		g.addDelivered(c, chargedBytes)
 		return

@@ -40,6 +40,7 @@ var flowScenarios = []flowScenario{
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"overload through gateways", runOverloadThroughGateways, nil},
 	{"write backlog of a fleet", runWriteBacklogOfAFleet, nil},
+	{"stalls of all appliers", runStallsOfAllAppliers, nil},
 	{"large transactions", runLogOverload(largeTransactions, 0), nil},
 	{"slow links", runLogOverload(smallWrites, 0), []defect.Name{defect.OmitLogBudget}},
 	{"large transactions in a tree", runLogOverload(largeTransactions, 6), []defect.Name{defect.AdmitResentCommands}},

@@ -92,3 +92,24 @@ func runWriteBacklogOfAFleet(s *simulation) {
 	s.requireTrue(20*hedgeCount <= writeCount, fmt.Sprintf("5%% of %d writes are hedged, not %d", writeCount, hedgeCount))
 	s.requireNever(stateJeopardy)
 }
+
+// Each gateway has a thirtieth of its clients and of its memory at ten times the reference rates. Its applier stalls
+// whatever the load, so a smaller window would only add a wait in the clients.
+func runStallsOfAllAppliers(s *simulation) {
+	const stallTime, runTime, duration = 450 * time.Millisecond, 2 * time.Millisecond, 3 * time.Second
+	chosen := newTreeSettings(5)
+	chosen.linkLatency, chosen.cachesWholeLog, chosen.keepsMessageOrder = time.Millisecond, true, true
+	chosen.clientWeight, chosen.gatewayLimits.MaxBytesInFlight = referenceWorkerCount/60, 128<<20/30
+	s.startHealthyCell(chosen)
+	s.clientEndpoints = s.addGateways(3)
+	s.waitUntilHealthy()
+	f := s.startFleet(workerInterval / 10)
+	f.measure(time.Second)
+	for delay := time.Duration(0); delay < duration; delay += stallTime + runTime {
+		for _, h := range s.gateways {
+			s.schedule(nil, delay, func() { s.schedule(nil, stallTime, s.pause(&h.applier)) })
+		}
+	}
+	_, p99 := f.measure(duration + time.Second)
+	s.requireWithin(stallTime*3/2, p99, "the p99")
+}
