@@ -48,6 +48,8 @@ type Call struct {
 	connection *connection
 	sentAt     time.Duration
 	lastError  *wire.Error
+	// hasEarlyHedge is set once the call has been planned for its one early hedge.
+	hasEarlyHedge bool
 	// errorCount counts the replies that asked for a retry. The next copy waits until retryAt.
 	errorCount int
 	retryAt    time.Duration
@@ -186,8 +188,13 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 	if !call.copies.IsRepeatable() {
 		return nil, Never
 	}
+	target, earlyHedgeTime := p.planEarlyHedge(call, now)
+	if now >= earlyHedgeTime {
+		call.hasEarlyHedge = true
+		return target, 0
+	}
 	if hedgeTime := p.checkProgress(call, now); now < hedgeTime {
-		return nil, hedgeTime
+		return nil, min(hedgeTime, earlyHedgeTime)
 	}
 	if !p.config.DisableHedging && (p.isExemptFromBudget(call, now) || call.connection.mayHedgeAll || p.budget.allowsHedge()) {
 		for _, c := range p.connections {
@@ -321,7 +328,8 @@ func (p *Pool) setSendTime(c *connection, sent sentCopy, sendTime time.Duration)
 		call.sentAt += wire.MaxRenewalDeferral + p.getRenewalAllowance(c)
 	}
 	call.sentAt += call.Request.GetGetTraffic().GetMaxDelay()
-	p.timers.moveCall(call, call.sentAt+p.roundTrip.getBound())
+	_, earlyHedgeTime := p.planEarlyHedge(call, sendTime)
+	p.timers.moveCall(call, min(call.sentAt+p.roundTrip.getBound(), earlyHedgeTime))
 }
 
 // handleReply processes the reply to sent, which source had.
@@ -367,7 +375,9 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	default:
 		if !call.Request.GetRenewSessions().GetDeferrable() {
 			p.roundTrip.recordLatency(max(now-sent.sentAt, 0))
+			p.latencies.recordLatency(now - sent.sentAt)
 		}
+		p.settleEarlyHedge(call, source, now)
 		p.budget.recordCompletion(sent.lane)
 		p.errorCounts[sent.lane] = 0
 		call.Timing.recordAnswer(sent, response, now)

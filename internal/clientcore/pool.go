@@ -110,6 +110,7 @@ type Pool struct {
 	minLease time.Duration
 
 	roundTrip roundTripEstimator
+	latencies latencyWindow
 	budget    retryBudget
 	// errorCounts holds the highest Call.errorCount of each lane since it last completed a call.
 	errorCounts [wire.LaneNone + 1]int

@@ -79,6 +79,11 @@ func (b *retryBudget) allowOneRetry() { b.retryCount = max(b.retryCount, 1) }
 
 func (b *retryBudget) allowsHedge() bool { return b.debt+hedgeCost <= hedgeCost*hedgeCost }
 
+// allowsEarlyHedge leaves one hedge for the failure of a connection.
+func (b *retryBudget) allowsEarlyHedge() bool { return b.debt+2*hedgeCost <= hedgeCost*hedgeCost }
+
+func (b *retryBudget) refundHedge() { b.debt = max(b.debt-hedgeCost, 0) }
+
 // chargeHedge can exceed the budget, because all calls of a failed connection are hedged together.
 func (b *retryBudget) chargeHedge() { b.debt += hedgeCost }
 

@@ -73,6 +73,7 @@ const (
 	OmitShedding              Name = "omit-shedding"
 	OmitBulkPause             Name = "omit-bulk-pause"
 	OmitReferrals             Name = "omit-referrals"
+	OmitEarlyHedges           Name = "omit-early-hedges"
 )
 
 // ListNames returns all deliberate bugs.
@@ -91,7 +92,7 @@ func ListNames() []Name {
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow,
 		QueueRenewalsWithReleases, PaceAfterLateReply,
-		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding, OmitReferrals,
+		AdmitAllConnections, IgnoreConnectionBacklog, OmitShedding, OmitReferrals, OmitEarlyHedges,
 		OmitPrincipalShares, OmitBulkPause,
 		OmitLogBudget, AdmitResentCommands,
 	}

@@ -1,0 +1,78 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/topology/distance"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A gateway on a contended machine stalls for 100 ms at a time, and still answers probes. That is too short for the
+// gateway to shed its clients. A call that is much later than usual therefore gets an early hedge: one copy on the
+// standby, instead of a probe. See journal/early-hedges.md.
+const (
+	// The delay of an early hedge is earlyHedgePercent of the median of the latest latencyWindowLength calls. Unlike a
+	// high percentile, the median does not learn to expect the stalls.
+	earlyHedgePercent   = 225
+	latencyWindowLength = 15
+	minLatencyCount     = 3
+)
+
+// latencyWindow holds the latencies of the latest calls.
+type latencyWindow struct {
+	latencies [latencyWindowLength]time.Duration
+	count     int
+	// median is 0 until the window has minLatencyCount latencies.
+	median time.Duration
+}
+
+func (w *latencyWindow) recordLatency(latency time.Duration) {
+	w.latencies[w.count%latencyWindowLength] = max(latency, 1)
+	if w.count++; w.count >= minLatencyCount {
+		sorted, length := w.latencies, min(w.count, latencyWindowLength)
+		slices.Sort(sorted[:length])
+		w.median = sorted[length/2]
+	}
+}
+
+// planEarlyHedge returns where and when call gets its early hedge, or nil and Never. The target must probably answer
+// sooner, at no cost to a scarce resource.
+func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection, hedgeTime time.Duration) {
+	source, delay := call.connection, max(p.latencies.median*earlyHedgePercent/100, minProbeDelay)
+	switch {
+	case p.config.DisableHedging || defect.IsEnabled(defect.OmitEarlyHedges) || !p.budget.allowsEarlyHedge():
+		return nil, Never
+	case p.latencies.median == 0 || delay > maxProbeDelay: // If the usual call is slow too, the cell is overloaded.
+		return nil, Never
+	case source != p.active || source.getSendInterval() > 0 || source.isQueuedForLog(call):
+		return nil, Never
+	case call.hasEarlyHedge || call.copies.InFlightCount() != 1 || call.Request.GetRenewSessions() != nil:
+		return nil, Never
+	case call.queueIndex == readQueue && call.Request.Describe().Cost == wire.CostScan: // Its size makes it late.
+		return nil, Never
+	}
+	for _, c := range p.connections {
+		isNear := c.endpoint.distance <= max(source.endpoint.distance, distance.Near)
+		hasCapacity := !c.endpoint.isPrimary() && !c.status.GetShedding() && c.getSendInterval() == 0
+		if c != source && c.getRank(now) == rankPreferred && isNear && hasCapacity && p.hasCredit(c, call) {
+			return c, call.sentAt + delay
+		}
+	}
+	return nil, Never
+}
+
+// settleEarlyHedge follows the reply of winner that has ended call. A hedge that wins has found a faster gateway, so it
+// is free. The slower gateway gets the probe that the hedge has replaced, if it has been quiet since its copy left.
+func (p *Pool) settleEarlyHedge(call *Call, winner *connection, now time.Duration) {
+	if !call.hasEarlyHedge || winner != call.connection {
+		return
+	}
+	p.budget.refundHedge()
+	for _, c := range p.connections {
+		if sent, hasCopy := c.copies[call.Request.Tag]; hasCopy && c.receivedAt <= sent.sentAt {
+			p.sendProbe(c, now)
+		}
+	}
+}
