@@ -8,6 +8,8 @@ On one machine the members share their cores with the generator, and have no lin
 2. What does each later change gain there: shedding, cheaper apply, balanced parents, fewer packets?
 3. Does a fleet of 100,000 workers keep its sessions with the new dial scheduler?
 4. What is the p99 of the reference load from 240 machines?
+5. The tail is no longer at the kills, but at stalls of single gateways. What do early hedges, a tree without relays and shorter polls gain, and what does their load cost?
+6. Do the changes to mass takeovers, overload and the clients' placement hold at full size?
 
 The method is that of [the baseline](baseline-at-scale.md#method). Latencies are in ms, and a run's p99 is that of its worst class. Compare only rows of one group of machines.
 
