@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxVoterChildCount is the mean number of gateways that a backup serves. A relay would add 10 ms to their requests.
-	maxVoterChildCount = 8
+	// maxVoterChildCount is the mean number of gateways that the voters of a zone serve without relays.
+	maxVoterChildCount = 3
 	// maxRelayChildCount is the mean number of children of a relay.
 	maxRelayChildCount = 7
 	// minRelayCount gives the children of a relay a second parent in their zone.
@@ -27,20 +27,14 @@ const (
 type Member struct {
 	Name, Zone string
 	IsVoter    bool
-	// isFallback marks a relay among the candidates of a gateway for which the voters of its zone have capacity.
-	isFallback bool
 }
 
 // ListParents returns the candidates for the parent of the gateway self, the preferred first. members includes self
 // once that is registered.
 func ListParents(self Member, members []Member) []Member {
-	relays, direct := planZone(self.Zone, members)
+	relays := listRelays(self.Zone, members)
 	if slices.Contains(relays, self.Name) {
 		relays = nil
-	}
-	members = slices.Clone(members)
-	for index := range members {
-		members[index].isFallback = !members[index].IsVoter && slices.Contains(direct, self.Name)
 	}
 	return listCandidates(self, members, func(name string) bool { return slices.Contains(relays, name) })
 }
@@ -48,16 +42,15 @@ func ListParents(self Member, members []Member) []Member {
 // ListSnapshotSources returns the members that the gateway self asks for a snapshot, the preferred first. The relays
 // follow the other gateways of the zone, because a transfer would also delay their children.
 func ListSnapshotSources(self Member, members []Member) []Member {
-	relays, _ := planZone(self.Zone, members)
+	relays := listRelays(self.Zone, members)
 	isRelay := func(name string) bool { return slices.Contains(relays, name) }
 	others := listCandidates(self, members, func(name string) bool { return !isRelay(name) })
 	others = slices.DeleteFunc(others, func(member Member) bool { return member.IsVoter })
 	return append(others, listCandidates(self, members, isRelay)...)
 }
 
-// planZone returns the gateways of zone that pass the log to the others, and those that prefer a voter of zone to such a
-// relay. A zone with one voter needs relays in any case, because that voter can fail or be the primary.
-func planZone(zone string, members []Member) (relays, direct []string) {
+// listRelays returns the gateways of zone that take the log from a voter and pass it to the others.
+func listRelays(zone string, members []Member) []string {
 	var gateways []string
 	voterCount := 0
 	for _, member := range members {
@@ -69,12 +62,10 @@ func planZone(zone string, members []Member) (relays, direct []string) {
 	}
 	backupCount := voterCount - 1 // Any of them can be the primary.
 	if len(gateways) <= max(maxVoterChildCount*backupCount, minRelayCount) {
-		return nil, gateways
+		return nil
 	}
 	slices.SortFunc(gateways, newHashOrder(zone))
-	directCount := min(maxVoterChildCount*max(backupCount, min(voterCount, 1)), len(gateways))
-	relayCount := max(minRelayCount, (len(gateways)+maxRelayChildCount)/(1+maxRelayChildCount))
-	return gateways[:relayCount], gateways[:directCount]
+	return gateways[:max(minRelayCount, (len(gateways)+maxRelayChildCount)/(1+maxRelayChildCount))]
 }
 
 func listCandidates(self Member, members []Member, isEligibleGateway func(name string) bool) []Member {
@@ -93,17 +84,13 @@ func listCandidates(self Member, members []Member, isEligibleGateway func(name s
 	return candidates
 }
 
-// rankMember orders the candidates of a gateway, the preferred first. Within a region a relay precedes the voters of
-// other zones, so that the log enters a zone once or twice.
+// rankMember orders the candidates of a gateway, the preferred first. Within a region a gateway precedes all voters, so
+// that the log enters a zone once or twice.
 func rankMember(member Member, memberDistance distance.Distance) int {
-	switch {
-	case member.isFallback:
-		return 2*int(memberDistance) + 1
-	case !member.IsVoter && memberDistance <= distance.Near:
-		return 2*int(distance.InZone) - 1
-	default:
-		return 2 * int(memberDistance)
+	if !member.IsVoter && memberDistance <= distance.Near {
+		return int(distance.InZone) - 1
 	}
+	return int(memberDistance)
 }
 
 // newHashOrder returns the rendezvous order of names for key, in which a new member displaces at most one other.
