@@ -48,7 +48,7 @@ type Call struct {
 	connection *connection
 	sentAt     time.Duration
 	lastError  *wire.Error
-	// hasEarlyHedge is set once the call has been planned for its one early hedge.
+	// hasEarlyHedge is set from the one early hedge of the call until its end.
 	hasEarlyHedge bool
 	// errorCount counts the replies that asked for a retry. The next copy waits until retryAt.
 	errorCount int
@@ -112,6 +112,7 @@ func (p *Pool) Cancel(call *Call, cause error, now time.Duration) {
 
 func (p *Pool) endCall(call *Call, response *wire.Response, failure *Failure) {
 	call.leaveHeap()
+	p.settleEarlyHedge(call, nil, 0)
 	if call.queueIndex == refusedQueue {
 		p.budget.allowOneRetry()
 	}
@@ -191,6 +192,7 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 	target, earlyHedgeTime := p.planEarlyHedge(call, now)
 	if now >= earlyHedgeTime {
 		call.hasEarlyHedge = true
+		p.earlyHedgeCount++
 		return target, 0
 	}
 	if hedgeTime := p.checkProgress(call, now); now < hedgeTime {

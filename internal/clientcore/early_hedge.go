@@ -15,9 +15,11 @@ import (
 const (
 	// The delay of an early hedge is earlyHedgePercent of the median of the latest latencyWindowLength calls. Unlike a
 	// high percentile, the median does not learn to expect the stalls.
-	earlyHedgePercent   = 225
+	earlyHedgePercent   = 200
 	latencyWindowLength = 15
 	minLatencyCount     = 3
+	// maxWokenCopyCount bounds the work for each hedge that wins. A longer pipeline is late because of its own length.
+	maxWokenCopyCount = 64
 )
 
 // latencyWindow holds the latencies of the latest calls.
@@ -42,7 +44,9 @@ func (w *latencyWindow) recordLatency(latency time.Duration) {
 func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection, hedgeTime time.Duration) {
 	source, delay := call.connection, max(p.latencies.median*earlyHedgePercent/100, minProbeDelay)
 	switch {
-	case p.config.DisableHedging || defect.IsEnabled(defect.OmitEarlyHedges) || !p.budget.allowsEarlyHedge():
+	case p.config.DisableHedging || defect.IsEnabled(defect.OmitEarlyHedges):
+		return nil, Never
+	case !p.budget.allowsEarlyHedge() || p.earlyHedgeCount > p.earlyHedgeWinCount:
 		return nil, Never
 	case p.latencies.median == 0 || delay > maxProbeDelay: // If the usual call is slow too, the cell is overloaded.
 		return nil, Never
@@ -63,16 +67,29 @@ func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection
 	return nil, Never
 }
 
-// settleEarlyHedge follows the reply of winner that has ended call. A hedge that wins has found a faster gateway, so it
-// is free. The slower gateway gets the probe that the hedge has replaced, if it has been quiet since its copy left.
+// settleEarlyHedge follows the end of call, which winner has answered unless it is nil.
+//
+// A pool has one early hedge in flight, and one more for each in a row that has won. A sudden overload of the cell thus
+// costs one copy for each round trip, while all late calls soon leave a stalled gateway.
 func (p *Pool) settleEarlyHedge(call *Call, winner *connection, now time.Duration) {
-	if !call.hasEarlyHedge || winner != call.connection {
+	if !call.hasEarlyHedge {
+		return
+	}
+	call.hasEarlyHedge = false
+	p.earlyHedgeCount--
+	if winner != call.connection {
+		p.earlyHedgeWinCount = 0
 		return
 	}
 	p.budget.refundHedge()
+	p.earlyHedgeWinCount = min(p.earlyHedgeWinCount+1, hedgeCost)
 	for _, c := range p.connections {
-		if sent, hasCopy := c.copies[call.Request.Tag]; hasCopy && c.receivedAt <= sent.sentAt {
-			p.sendProbe(c, now)
+		sent, hasCopy := c.copies[call.Request.Tag]
+		if hasCopy && c.receivedAt <= sent.sentAt {
+			p.sendProbe(c, now) // The hedge has replaced this probe.
+		}
+		if hasCopy && len(c.copies) <= maxWokenCopyCount {
+			p.wakeCalls(c, now)
 		}
 	}
 }

@@ -112,6 +112,8 @@ type Pool struct {
 	roundTrip roundTripEstimator
 	latencies latencyWindow
 	budget    retryBudget
+	// earlyHedgeCount counts the calls with an early hedge, and earlyHedgeWinCount those that have won in a row.
+	earlyHedgeCount, earlyHedgeWinCount int
 	// errorCounts holds the highest Call.errorCount of each lane since it last completed a call.
 	errorCounts [wire.LaneNone + 1]int
 	// windowBytes bounds the general lanes of all connections together.
