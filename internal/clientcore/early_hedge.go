@@ -89,7 +89,17 @@ func (p *Pool) settleEarlyHedge(call *Call, winner *connection, now time.Duratio
 			p.sendProbe(c, now) // The hedge has replaced this probe.
 		}
 		if hasCopy && len(c.copies) <= maxWokenCopyCount {
-			p.wakeCalls(c, now)
+			p.scheduleEarlyHedges(c, now)
+		}
+	}
+}
+
+// scheduleEarlyHedges wakes the calls of c that were denied an early hedge when that is due.
+func (p *Pool) scheduleEarlyHedges(c *connection, now time.Duration) {
+	for _, sent := range c.copies { // The order of timers does not depend on that of its insertions.
+		if call := sent.call; call.heap == &p.timers && call.connection == c {
+			_, hedgeTime := p.planEarlyHedge(call, now)
+			p.timers.moveCall(call, min(call.wakeAt, hedgeTime))
 		}
 	}
 }

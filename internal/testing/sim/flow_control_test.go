@@ -47,7 +47,7 @@ var flowScenarios = []flowScenario{
 	{"slow links in a tree", runLogOverload(smallWrites, 6), nil},
 	{"slow backup", runSlowMember(0), nil},
 	{"slow gateway", runSlowMember(4), []defect.Name{defect.OmitShedding}},
-	{"stalls of one applier", runStallsOfOneApplier, nil},
+	{"stalls of one applier", runStallsOfOneApplier, []defect.Name{defect.OmitEarlyHedges}},
 	{"uniformly slow gateways", runUniformlySlowMembers, nil},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"mass expiry with slow gateways", runMassExpiryWithSlowGateways, []defect.Name{defect.OmitBulkPause}},

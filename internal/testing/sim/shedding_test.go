@@ -99,7 +99,7 @@ func runStallsOfOneApplier(s *simulation) {
 		})
 	}
 	_, p99 := f.measure(stallCount * stallInterval)
-	s.requireWithin(stallDuration/3, p99, "the p99 beside an applier that stalls")
+	s.requireWithin(stallDuration/6, p99, "the p99 beside an applier that stalls")
 }
 
 // Failovers delay all members alike, and so does a lack of CPU everywhere.
