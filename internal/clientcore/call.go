@@ -191,8 +191,7 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 	}
 	target, earlyHedgeTime := p.planEarlyHedge(call, now)
 	if now >= earlyHedgeTime {
-		call.hasEarlyHedge = true
-		p.earlyHedgeCount++
+		p.startEarlyHedge(call, target, now)
 		return target, 0
 	}
 	if hedgeTime := p.checkProgress(call, now); now < hedgeTime {
@@ -214,6 +213,12 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 	return nil, now + p.getCallStallDelay(call)
 }
 
+// recordOverdueCall slows the further packets on the connection of call.
+func (p *Pool) recordOverdueCall(call *Call, now time.Duration) {
+	c := call.connection
+	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
+}
+
 // checkProgress probes or penalizes the connection of the latest copy of call if the reply is late. It returns
 // now if a hedge is due, and otherwise when to check again.
 //
@@ -232,7 +237,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if c != p.active && c.status.GetShedding() && !call.Request.IsLargeWrite() {
 		return call.sentAt + p.roundTrip.getBound() // The gateway says that only it is slow.
 	}
-	c.lateness, c.overdueSince = max(c.lateness, p.computeLateness(call.sentAt, now)), cmp.Or(c.overdueSince, now)
+	p.recordOverdueCall(call, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {
 		return p.probeWhenQuiet(c, p.getStallDelay(c), now)

@@ -43,6 +43,9 @@ func (w *latencyWindow) recordLatency(latency time.Duration) {
 // sooner, at no cost to a scarce resource.
 func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection, hedgeTime time.Duration) {
 	source, delay := call.connection, max(p.latencies.median*earlyHedgePercent/100, minProbeDelay)
+	if p.earlyHedgeWinCount == 0 { // The median needs several calls to notice that the whole cell has become slow.
+		delay = max(delay, 2*source.lateReplyLatency)
+	}
 	switch {
 	case p.config.DisableHedging || defect.IsEnabled(defect.OmitEarlyHedges):
 		return nil, Never
@@ -67,6 +70,14 @@ func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection
 	return nil, Never
 }
 
+// startEarlyHedge precedes the copy of call on target. That copy replaces the probes of both connections, so a stall of
+// all links causes no more packets than it would without hedges.
+func (p *Pool) startEarlyHedge(call *Call, target *connection, now time.Duration) {
+	p.recordOverdueCall(call, now)
+	call.hasEarlyHedge, call.connection.wasProbedSinceReply, target.wasProbedSinceReply = true, true, true
+	p.earlyHedgeCount++
+}
+
 // settleEarlyHedge follows the end of call, which winner has answered unless it is nil.
 //
 // A pool has one early hedge in flight, and one more for each in a row that has won. A sudden overload of the cell thus
@@ -85,10 +96,14 @@ func (p *Pool) settleEarlyHedge(call *Call, winner *connection, now time.Duratio
 	p.earlyHedgeWinCount = min(p.earlyHedgeWinCount+1, hedgeCost)
 	for _, c := range p.connections {
 		sent, hasCopy := c.copies[call.Request.Tag]
-		if hasCopy && c.receivedAt <= sent.sentAt {
+		if !hasCopy {
+			continue
+		}
+		c.overdueSince = 0 // Calls that wait in the client could not be hedged.
+		if c.receivedAt <= sent.sentAt {
 			p.sendProbe(c, now) // The hedge has replaced this probe.
 		}
-		if hasCopy && len(c.copies) <= maxWokenCopyCount {
+		if len(c.copies) <= maxWokenCopyCount {
 			p.scheduleEarlyHedges(c, now)
 		}
 	}
