@@ -109,6 +109,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [dial-scheduler](dial-scheduler.md): One scheduler with three sockets, zones in the clients, and the limit of a voter.
 - [discovery](discovery.md): Clients discover the members and choose one cell.
 - [client-hedging](client-hedging.md): A client probes its gateway before it sends a second copy.
+- [early-hedges](early-hedges.md): A call that takes twice the median gets a copy on the standby.
 - [client-reconnection](client-reconnection.md): When a client gives up a connection under overload. **Partly superseded** by [client-pool](client-pool.md).
 - [close-and-running-work](close-and-running-work.md): Closing a client does not free locks under running work.
 - [other-platforms](other-platforms.md): The clients compile for macOS and Windows.

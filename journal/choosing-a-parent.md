@@ -74,3 +74,10 @@ Before the last step, each of the primary's four connections could queue 25 ms, 
 The mean of their slowest releases fell from 1.7 to 1.3 s.
 
 A change of parent still uploads the unanswered large writes again, although a parent that was left in a review has forwarded them. Keeping them would need the route epoch of the former parent too.
+
+## No relays
+
+A relay's own clients had a median of 16 ms, and those of its children 26. We therefore let a backup serve eight gateways, and kept relays only as a fallback. The commit "Let a backup serve eight gateways before its zone needs relays" has that version.
+
+With 100,000 workers its median was 29 and 32 ms, against 29 and 30 with relays. The voters lost 1 to 3 of their 8 cores to steal, so their children left for other zones, and the traffic between zones was 75-172 MB/s against 42-80.
+In the simulator, large writes on narrow links fell from 2,300 to 525 kB/s, because a backup sent each entry eight times. The next commit removes it.
