@@ -53,7 +53,9 @@ func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection
 		return nil, Never
 	case p.latencies.median == 0 || delay > maxProbeDelay: // If the usual call is slow too, the cell is overloaded.
 		return nil, Never
-	case source != p.active || source.getSendInterval() > 0 || source.isQueuedForLog(call):
+	case source != p.active || source.getOverloadDelay() > 0 || call.Request.IsLargeWrite():
+		return nil, Never
+	case isGeneralWrite(call) && source.credit.GetHasWriteBacklog(): // A copy would join the same queue.
 		return nil, Never
 	case call.hasEarlyHedge || call.copies.InFlightCount() != 1 || call.Request.GetRenewSessions() != nil:
 		return nil, Never
@@ -62,7 +64,7 @@ func (p *Pool) planEarlyHedge(call *Call, now time.Duration) (target *connection
 	}
 	for _, c := range p.connections {
 		isNear := c.endpoint.distance <= max(source.endpoint.distance, distance.Near)
-		hasCapacity := !c.endpoint.isPrimary() && !c.status.GetShedding() && c.getSendInterval() == 0
+		hasCapacity := !c.endpoint.isPrimary() && !c.status.GetShedding() && c.getOverloadDelay() == 0
 		if c != source && c.getRank(now) == rankPreferred && isNear && hasCapacity && p.hasCredit(c, call) {
 			return c, call.sentAt + delay
 		}
