@@ -43,3 +43,4 @@ In `stalls of one applier`, the p99 fell from under 100 ms to under 50.
 | A poll every 2 ms instead of 8 while a read index is late | The wait for the poll fell by 2 ms and that for the read index rose by 6. The p99 was 620, in a contended minute |
 | A poll every 16 ms | The median rose by about 10 ms, at both loads |
 | No shedding during a stall of the applier | 149 and 691, beside 137 and 644. We kept it, because it moves calls without copying them |
+| A client whose calls queue waits between two packets for as long as they do, up to 80 ms | At ten times the rates, on every other gateway within one run, those gateways sent 20-30% fewer packets for each call. Their p99 was 358 against 452 in one run, and 793 against 558 in the next, and followed their steal. On all gateways it was 6,492 and 7,672, against 1,378 and 3,533. The appliers were the limit, and not the packets |

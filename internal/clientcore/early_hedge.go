@@ -32,7 +32,8 @@ type latencyWindow struct {
 
 func (w *latencyWindow) recordLatency(latency time.Duration) {
 	w.latencies[w.count%latencyWindowLength] = max(latency, 1)
-	if w.count++; w.count >= minLatencyCount {
+	w.count++
+	if w.count >= minLatencyCount {
 		sorted, length := w.latencies, min(w.count, latencyWindowLength)
 		slices.Sort(sorted[:length])
 		w.median = sorted[length/2]
