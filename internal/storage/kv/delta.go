@@ -18,6 +18,7 @@ const (
 	// each, the key and the value.
 	recordHeaderBytes  = 12
 	deletedValueLength = math.MaxUint32
+	deferredFlag       = 1 << 31
 	// A position is the index of a chunk above an offset in units of recordAlignment. No record has position 0.
 	recordAlignment    = 8
 	positionOffsetBits = 15
@@ -53,6 +54,8 @@ type deletedRange struct {
 type record struct {
 	key, value []byte
 	exists     bool
+	// isDeferred is explained in suffix.go.
+	isDeferred bool
 }
 
 func (r record) copyTo(writer Writer) {
@@ -127,6 +130,7 @@ func (d *delta) readRecord(position uint32) (r record, previous uint32) {
 	data := d.getBytes(position)
 	keyEnd, valueLength := recordHeaderBytes+binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint32(data[8:])
 	if r.key, r.exists = data[recordHeaderBytes:keyEnd:keyEnd], valueLength != deletedValueLength; r.exists {
+		r.isDeferred, valueLength = valueLength&deferredFlag != 0, valueLength&^deferredFlag
 		r.value = data[keyEnd:][:valueLength:valueLength]
 	}
 	return r, binary.LittleEndian.Uint32(data)
@@ -195,6 +199,11 @@ func (d *delta) appendRecord(r record) (position uint32) {
 	valueLength := uint32(len(r.value))
 	if !r.exists {
 		valueLength = deletedValueLength
+	}
+	if r.isDeferred { // The flush will write the suffix, so it counts like a buffered value.
+		_, suffix := r.decodeSuffix()
+		valueLength |= deferredFlag
+		d.sizeBytes, d.valueBytes = d.sizeBytes+int(suffix.Length), d.valueBytes+int(suffix.Length)
 	}
 	position = d.allocate(recordHeaderBytes + len(r.key) + len(r.value))
 	data := d.getBytes(position)
@@ -284,7 +293,8 @@ func (d *delta) resizeSlots(keyCount int) {
 }
 
 // sortWrites returns a function that passes the merged effect of the committed batches to a Writer, in key order.
-func (d *delta) sortWrites() (copyWrites func(Writer)) {
+// base must show the state before them until that function returns.
+func (d *delta) sortWrites(base BaseStore) (copyWrites func(Writer)) {
 	end, slots := d.committedEnd.Load(), *d.slots.Load()
 	order := make([]sortedKey, 0, len(slots)/2)
 	for index := range slots {
@@ -299,9 +309,11 @@ func (d *delta) sortWrites() (copyWrites func(Writer)) {
 				writer.DeleteRange(deleted.lower, deleted.upper)
 			}
 		}
+		resolver := suffixResolver{base: base, writer: writer}
+		defer resolver.writePending()
 		visitWithLookahead(order, d.prefetchSortedKey, func(key sortedKey) {
 			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
-				r.copyTo(writer)
+				resolver.addRecord(r)
 			}
 		})
 	}

@@ -56,6 +56,9 @@ type Writer interface {
 type Batch interface {
 	Reader
 	Writer
+	// SetWithSuffix sets key, which has never been written, to value followed by the present content of suffix. It
+	// waits for no disk. The key of suffix must not have been written this way.
+	SetWithSuffix(key, value []byte, suffix Suffix)
 	// Commit makes the writes visible atomically and ends the batch. They are the effects of the log
 	// up to appliedIndex. Commit does not wait for the disk: a crash keeps a prefix of the batches.
 	Commit(appliedIndex uint64) error

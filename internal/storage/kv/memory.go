@@ -149,6 +149,10 @@ func (b *memoryBatch) Set(key, value []byte) {
 	b.tree.ReplaceOrInsert(memoryItem{key: bytes.Clone(key), value: bytes.Clone(value)})
 }
 
+func (b *memoryBatch) SetWithSuffix(key, value []byte, suffix Suffix) {
+	b.Set(key, suffix.appendFromReader(bytes.Clone(value), b))
+}
+
 func (b *memoryBatch) Delete(key []byte) { b.tree.Delete(memoryItem{key: key}) }
 
 func (b *memoryBatch) DeleteRange(lower, upper []byte) {

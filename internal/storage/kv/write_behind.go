@@ -142,7 +142,7 @@ func (s *WriteBehindStore) Flush() error {
 		return err
 	}
 	defer flushed.release()
-	err = s.base.Write(flushed.appliedIndex, flushed.sortWrites())
+	err = s.base.Write(flushed.appliedIndex, flushed.sortWrites(s.base))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.flushing, s.flushError = nil, err
@@ -218,6 +218,9 @@ func (s *WriteBehindStore) getExcept(searched *delta, key []byte, keyHash uint32
 		return false, err
 	} else if source != nil {
 		defer source.release()
+		if r.isDeferred {
+			return getAndClose(s.NewView(), key, visit)
+		}
 		return r.visitValue(visit)
 	}
 	return s.base.Get(key, visit)
@@ -238,6 +241,12 @@ func (s *WriteBehindStore) getBuffered(searched *delta, key []byte, keyHash uint
 	return record{}, nil, err
 }
 
+func getAndClose(view View, key []byte, visit func(value []byte) error) (bool, error) {
+	found, err := view.Get(key, visit)
+	return found, cmp.Or(err, view.Close())
+}
+
+// visitValue takes a record that is not deferred.
 func (r record) visitValue(visit func(value []byte) error) (bool, error) {
 	if !r.exists {
 		return false, nil

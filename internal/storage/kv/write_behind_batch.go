@@ -19,6 +19,8 @@ type writeBehindBatch struct {
 	// delta is nil between batches.
 	delta     *delta
 	positions []uint32
+	// value is scratch space.
+	value []byte
 	// initialBytes is the size of delta before the batch.
 	initialBytes int
 	// err is set for good if the delta has writes that no Commit may publish.
@@ -40,22 +42,35 @@ func (s *WriteBehindStore) NewBatch() Batch {
 
 func (b *writeBehindBatch) Get(key []byte, visit func(value []byte) error) (bool, error) {
 	keyHash := hashKey(key)
+	switch r, isKnown := b.getOwnRecord(key, keyHash); {
+	case r.isDeferred:
+		return getAndClose(b.newView(), key, visit)
+	case isKnown:
+		return r.visitValue(visit)
+	default:
+		return b.store.getExcept(b.delta, key, keyHash, visit)
+	}
+}
+
+// getOwnRecord returns the state of key, if the batch's delta determines it.
+func (b *writeBehindBatch) getOwnRecord(key []byte, keyHash uint32) (r record, isKnown bool) {
 	if b.delta.unindexedHashes[keyHash%unindexedHashCount] {
 		b.delta.indexRecords()
 	}
-	if r, isKnown := b.delta.get(key, keyHash, b.delta.end); isKnown {
-		return r.visitValue(visit)
-	}
-	return b.store.getExcept(b.delta, key, keyHash, visit)
+	return b.delta.get(key, keyHash, b.delta.end)
+}
+
+func (b *writeBehindBatch) newView() View {
+	b.delta.indexRecords()
+	return &deltaView{b.store.lifetime, b.delta.retain(), b.delta.end, b.store.newViewExcept(b.delta)}
 }
 
 func (b *writeBehindBatch) NewIterator(lower, upper []byte) (Iterator, error) {
-	b.delta.indexRecords()
-	return newViewIterator(&deltaView{b.store.lifetime, b.delta.retain(), b.delta.end, b.store.newViewExcept(b.delta)}, lower, upper)
+	return newViewIterator(b.newView(), lower, upper)
 }
 
 func (b *writeBehindBatch) Set(key, value []byte) {
-	b.positions = append(b.positions, b.delta.appendRecord(record{key, value, true}))
+	b.positions = append(b.positions, b.delta.appendRecord(record{key: key, value: value, exists: true}))
 }
 
 func (b *writeBehindBatch) Delete(key []byte) {

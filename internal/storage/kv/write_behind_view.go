@@ -74,7 +74,11 @@ func (v *deltaView) Get(key []byte, visit func(value []byte) error) (bool, error
 		return false, err
 	}
 	if r, isKnown := v.delta.get(key, hashKey(key), v.end); isKnown {
-		return r.visitValue(visit)
+		value, err := v.resolveValue(r)
+		if err != nil || !r.exists {
+			return false, err
+		}
+		return true, visit(value)
 	}
 	return v.below.Get(key, visit)
 }
@@ -164,7 +168,7 @@ func (i *deltaIterator) Key() []byte {
 
 func (i *deltaIterator) Value() ([]byte, error) {
 	if i.isAtRecord {
-		return i.remaining[0].value, nil
+		return i.view.resolveValue(i.remaining[0])
 	}
 	return i.below.Value()
 }

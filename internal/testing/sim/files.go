@@ -147,6 +147,11 @@ type batchPair struct {
 func (b batchPair) Set(key, value []byte) { b.Batch.Set(key, value); b.model.Set(key, value) }
 func (b batchPair) Delete(key []byte)     { b.Batch.Delete(key); b.model.Delete(key) }
 
+func (b batchPair) SetWithSuffix(key, value []byte, suffix kv.Suffix) {
+	b.Batch.SetWithSuffix(key, value, suffix)
+	b.model.SetWithSuffix(key, value, suffix)
+}
+
 func (b batchPair) DeleteRange(lower, upper []byte) {
 	b.Batch.DeleteRange(lower, upper)
 	b.model.DeleteRange(lower, upper)

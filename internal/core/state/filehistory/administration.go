@@ -52,7 +52,7 @@ func (t *Table) RecordAdministration(request *wire.Request, principal string) {
 	t.chargeChange(s, position, uint64(len(fields)))
 	t.key = buildTaggedKey(t.key, s.id, administrationTag, ^position.revision)
 	t.value = appendSealedFields(t.value[:0], t.key, fields)
-	t.writeRecord(s, len(t.value))
+	t.writeRecord(s, kv.Suffix{})
 	if t.tx.IsRefusingGrowth() && s.changeCount == 1 && previousBytes >= minAdministrationBytes && a.segments[0] != s {
 		t.dropSegments(a, 1)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state/files"
 	"github.com/rookline/lockcell/internal/core/state/txn"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // These decide what is stored, so they are part of the state format.
@@ -167,23 +168,21 @@ func (t *Table) RecordChange(change *files.Change) {
 	if needsMark {
 		t.key = buildMarkKey(t.key, s.id, now.timeUnixUs)
 		t.value = appendSealedRevision(t.value[:0], t.key, now.revision)
-		t.writeRecord(s, len(t.value))
+		t.writeRecord(s, kv.Suffix{})
 	}
 	if !change.Next.Exists() { // The record may replace another, so hashSum omits it.
 		t.key = buildLastDeletionKey(t.key, s.id, change.Path)
 		t.value = appendSealedRevision(t.value[:0], t.key, now.revision)
-		t.tx.Writes.SetWithoutDigest(t.key, t.value, len(t.value))
+		t.tx.Writes.SetWithoutDigest(t.key, t.value, kv.Suffix{})
 	}
 	t.key = buildChangeKey(t.key, s.id, change.Path, now.revision)
 	t.value = appendChangeFields(t.value[:0], t.key, change, now)
-	contentStart := len(t.value)
-	t.value = change.AppendPreviousContent(t.value)
-	t.writeRecord(s, contentStart)
+	t.writeRecord(s, change.LocatePreviousContent())
 }
 
-// writeRecord adds t.key and t.value to s. The content is not hashed, because a replica may have lost it.
-func (t *Table) writeRecord(s *segment, contentStart int) {
-	s.hashSum += t.tx.Writes.SetWithoutDigest(t.key, t.value, contentStart)
+// writeRecord adds t.key and t.value, followed by content, to s.
+func (t *Table) writeRecord(s *segment, content kv.Suffix) {
+	s.hashSum += t.tx.Writes.SetWithoutDigest(t.key, t.value, content)
 }
 
 // EndEntry evicts what exceeds a retention, and stores the accounts and segments that the entry has changed.

@@ -42,29 +42,14 @@ type ChangeRecorder interface{ RecordChange(change *Change) }
 type Change struct {
 	Path, Principal string
 	Previous, Next  Version
-
-	reader      kv.Reader
-	key, buffer []byte
-	// visitValue is appendContent, bound once.
-	visitValue func([]byte) error
+	key             []byte
 }
 
-// AppendPreviousContent appends nothing if that content is damaged. The write ends the damage, as on every replica.
-func (c *Change) AppendPreviousContent(buffer []byte) []byte {
-	if c.Previous.Size == 0 {
-		return buffer
-	}
-	c.key, c.buffer = codec.BuildPathKey(c.key, codec.KindFileContent, c.Path), buffer
-	_, _ = c.reader.Get(c.key, c.visitValue)
-	return c.buffer
-}
-
-func (c *Change) appendContent(value []byte) error {
-	record, err := decodeFileRecord(c.key, value)
-	if err == nil && record.info.getVersion() == c.Previous {
-		c.buffer = append(c.buffer, record.content...)
-	}
-	return err
+// LocatePreviousContent returns the replaced content in the store, which omits it if it is damaged. The write thus ends
+// the damage, as on every replica.
+func (c *Change) LocatePreviousContent() kv.Suffix {
+	c.key = codec.BuildPathKey(c.key, codec.KindFileContent, c.Path)
+	return kv.Suffix{Key: c.key, Length: uint32(c.Previous.Size), Checksum: c.Previous.Checksum}
 }
 
 // recordChange must precede the write of the content record.
@@ -72,7 +57,6 @@ func (t *Table) recordChange(path, principal string, previous, next fileInfo) {
 	c := &t.change
 	c.Path, c.Principal, c.Previous, c.Next = path, principal, previous.getVersion(), next.getVersion()
 	if c.Previous.Exists() || c.Next.Exists() {
-		c.reader = t.tx.Writes.GetReader()
 		t.recorder.RecordChange(c)
 	}
 	c.Path, c.Principal = "", "" // They point into the entry.

@@ -10,7 +10,7 @@ import (
 )
 
 // maxPrefetchedKeyCount bounds the memory of a Prefetcher, and the reads that one call gives the disk.
-const maxPrefetchedKeyCount = 2048
+const maxPrefetchedKeyCount = 1024
 
 // Prefetcher collects the files that entries will look up, so that the disk reads them concurrently.
 type Prefetcher struct {
@@ -29,19 +29,18 @@ func (p *Prefetcher) AddEntry(entry *logwire.Entry) {
 			transaction := command.Request.GetTransaction()
 			for _, condition := range transaction.GetConditions() {
 				if condition.Kind != wire.Condition_SEQUENCER {
-					p.addKey(codec.KindFileInfo, condition.Path)
+					p.addPath(condition.Path)
 				}
 			}
 			for _, operation := range transaction.GetOperations() {
-				p.addKey(codec.KindFileInfo, operation.Path)
-				p.addKey(codec.KindFileContent, operation.Path) // The history keeps it.
+				p.addPath(operation.Path)
 			}
 		}
 	}
 }
 
-func (p *Prefetcher) addKey(kind byte, path string) {
-	if count := len(p.keys); count > 0 && p.keys[count-1][0] == kind && string(p.keys[count-1][1:]) == path {
+func (p *Prefetcher) addPath(path string) {
+	if count := len(p.keys); count > 0 && string(p.keys[count-1][1:]) == path {
 		return // A conditional write names its file twice.
 	}
 	if len(p.keys) == maxPrefetchedKeyCount {
@@ -49,7 +48,7 @@ func (p *Prefetcher) addKey(kind byte, path string) {
 	}
 	p.keys = slices.Grow(p.keys, 1)[:len(p.keys)+1]
 	last := &p.keys[len(p.keys)-1]
-	*last = codec.BuildPathKey(*last, kind, path)
+	*last = codec.BuildPathKey(*last, codec.KindFileInfo, path)
 }
 
 // Flush starts the reads of the collected files, and forgets those files.

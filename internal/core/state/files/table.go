@@ -31,9 +31,7 @@ func NewTable(
 	tx *txn.Txn, acl *access.RuleTable, quotas *access.QuotaTable, sessions *sessions.Table, check SequencerCheck,
 	recorder ChangeRecorder,
 ) *Table {
-	t := &Table{tx: tx, acl: acl, quotas: quotas, sessions: sessions, checkSequencer: check, recorder: recorder}
-	t.change.visitValue = t.change.appendContent
-	return t
+	return &Table{tx: tx, acl: acl, quotas: quotas, sessions: sessions, checkSequencer: check, recorder: recorder}
 }
 
 // getFileInfo falls back to the content record, which has the same metadata. With one corrupt or lost record, the entry

@@ -133,12 +133,16 @@ func (b *WriteBuffer) DeleteRange(lower, upper []byte) {
 	b.BeginWrite().DeleteRange(lower, upper)
 }
 
-// SetWithoutDigest writes a record of KindFileChange, and returns its hash. That hash and the checksum omit
-// value[payloadStart:].
-func (b *WriteBuffer) SetWithoutDigest(key, value []byte, payloadStart int) codec.RecordHash {
-	hash := codec.HashRecord(key, value[:payloadStart])
+// SetWithoutDigest writes a record of KindFileChange, and returns its hash. That hash and the checksum omit suffix,
+// which a replica may have lost.
+func (b *WriteBuffer) SetWithoutDigest(key, value []byte, suffix kv.Suffix) codec.RecordHash {
+	hash := codec.HashRecord(key, value)
 	b.effectHash = codec.MixHash(b.effectHash, uint64(hash))
-	b.BeginWrite().Set(key, value)
+	if writer := b.BeginWrite(); suffix.Length == 0 {
+		writer.Set(key, value)
+	} else {
+		b.batch.SetWithSuffix(key, value, suffix)
+	}
 	return hash
 }
 
