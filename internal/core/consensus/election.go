@@ -299,6 +299,21 @@ func (n *Node) countVote(vote recovery.Answer) {
 	n.drainRaft()
 	if n.leadership != nil {
 		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.Index, votes: votes}
+		n.continueShorterLogs(firstIndex - 1)
+	}
+}
+
+// continueShorterLogs follows a won election. Its first append, which follows probedIndex, would be rejected by each
+// elector with a shorter log. Their statuses serve as those rejections, which saves a round trip.
+func (n *Node) continueShorterLogs(probedIndex uint64) {
+	for _, voter := range n.directory.Peers() {
+		status := n.directory.GetCurrentStatus(voter)
+		if !status.GetElecting() || status.Phase != peerwire.Phase_PHASE_CAUGHT_UP || status.LastIndex >= probedIndex {
+			continue
+		}
+		if term, err := n.log.Term(status.LastIndex); err == nil && term == status.LastTerm {
+			n.raft.RejectProbe(voter.RaftID, probedIndex, status.LastTerm, status.LastIndex)
+		}
 	}
 }
 

@@ -177,6 +177,15 @@ func (r *Raft) ExtendLog(lastTerm, lastIndex uint64, entries []*raftpb.Entry) {
 	})
 }
 
+// RejectProbe steps the answer that followerID, whose log ends at lastTerm and lastIndex, would give to the append after
+// probedIndex. That acknowledges nothing.
+func (r *Raft) RejectProbe(followerID, probedIndex, lastTerm, lastIndex uint64) {
+	r.Step(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: &followerID, Term: new(r.status.Term), Reject: new(true),
+		Index: &probedIndex, LogTerm: &lastTerm, RejectHint: &lastIndex,
+	})
+}
+
 // ApplyChange takes a committed configuration change into effect.
 func (r *Raft) ApplyChange(change *raftpb.ConfChangeV2) *raftpb.ConfState {
 	return r.node.ApplyConfChange(change)

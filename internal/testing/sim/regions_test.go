@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -82,5 +83,22 @@ func TestDistantPrimaryTransfersDirectlyToTheClients(t *testing.T) {
 		s.requireSuccess(s.sendOnce(local[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, "C", "")))
 		s.requirePrimaryChanges(1, func() { s.runFor(adaptationTime) })
 		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary is beside the clients")
+	})
+}
+
+func TestShorterLogsCostTheFirstCommitNoRoundTrip(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	chosen := newSettings(3)
+	chosen.linkLatency, chosen.keepsMessageOrder = 100*time.Microsecond, true
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		successor, shorter := hosts[1], hosts[2]
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), hosts[0], shorter)
+		s.writeFile(hosts[0])
+		shorter.link.extraDelay = roundTrip / 2
+		hosts[0].kill()
+		s.runFor(time.Second)
+		s.requireTrue(successor.isPrimary(), "the voter with the longer log has won")
+		times := successor.getEngine().core.ElectionTimes()
+		s.requireWithin(roundTrip*3/2, times.FirstCommit-times.Elected, "the first commit")
 	})
 }
