@@ -29,3 +29,8 @@ It is now 64 KiB, plus 32 KiB for each 4 ms of the round trip. In 16 seeds of th
 An election waited 17 ms for the voter of the third region, whose status needs 70 ms. An [earlier attempt](primary-placement.md#what-went-wrong) to skip that wait had tripled the simulated p99 under kills.
 The cause was in the simulator: its crash hints crossed regions without delay, and so overtook the primary's last appends. Two candidates then saw outdated logs, and split the vote.
 With a hint that follows the data, the skip lowered the median election from 59 to 43 ms on real processes.
+
+After a silent failure, the voters of the other region lack the last entries, and rejected the new primary's first append. Their statuses already say where their logs end, so the primary now starts there.
+That lowered the median first commit from 58 to 29 ms.
+
+A primary in the third region left it before the clients had connected, and so for the second region half of the time. The backoff then delayed the next transfer by 34 s. It no longer applies after a transfer that has halved the latency.

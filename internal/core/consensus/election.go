@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
@@ -56,8 +57,8 @@ type election struct {
 	// quorumWriteLatency is from the latest electorate that held a trusted quorum. Votes and commits take that long.
 	quorumWriteLatency time.Duration
 
-	// transferBackoff is from the transfer that has started this election.
-	transferBackoff time.Duration
+	// hysteresis is from the transfer that has started this election.
+	hysteresis placement.Hysteresis
 	// reason is the wire.Move.Reason of the winner, or "" after a start.
 	reason string
 
@@ -91,7 +92,8 @@ func (n *Node) deferCampaign() {
 func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
-	e.times, e.hasCrashHint, e.supersededID, e.transferBackoff, e.reason = ElectionTimes{}, false, 0, 0, ""
+	e.times, e.hasCrashHint, e.supersededID = ElectionTimes{}, false, 0
+	e.hysteresis, e.reason = placement.Hysteresis{}, ""
 }
 
 func (n *Node) enterTerm(term uint64) {

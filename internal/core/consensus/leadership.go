@@ -106,7 +106,7 @@ func (n *Node) updateRole(isLeader bool) {
 		followers: map[uint64]*follower{}, rejoins: map[string]rejoinRequest{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.Index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake,
 		times: n.election.times, subscribers: subscribingMembers{reportByName: map[string]memberReport{}},
-		hysteresis: placement.Hysteresis{Backoff: n.election.transferBackoff}, reason: n.election.reason,
+		hysteresis: n.election.hysteresis, reason: n.election.reason,
 	}
 	n.following.primary, n.following.lastPrimary = nil, nil
 	n.endElection()

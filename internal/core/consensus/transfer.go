@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
+	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -72,6 +73,7 @@ func (n *Node) describeTransfer(encoded *peerwire.RaftMessage) {
 		encoded.TransferReason = fmt.Sprintf("got the primary role from %s, because %s", n.options.Name, l.transferReason)
 		if l.isPlacementTransfer {
 			encoded.TransferBackoffNs = int64(l.hysteresis.Backoff)
+			encoded.TransferLatencyNs = int64(n.location.survey.Estimate.Latency)
 		}
 	}
 }
@@ -81,7 +83,10 @@ func (n *Node) receiveTransfer(message *raftpb.Message, encoded *peerwire.RaftMe
 		return
 	}
 	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
-	n.election.promiseUntil, n.election.transferBackoff = n.now, time.Duration(encoded.TransferBackoffNs)
+	n.election.promiseUntil = n.now
+	n.election.hysteresis = placement.Hysteresis{
+		Backoff: time.Duration(encoded.TransferBackoffNs), PredecessorLatency: time.Duration(encoded.TransferLatencyNs),
+	}
 	n.election.reason = cmp.Or(encoded.TransferReason, "got the primary role by a transfer")
 	n.raft.AcceptTransfer(message)
 	n.drainRaft()

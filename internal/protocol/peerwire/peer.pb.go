@@ -1485,8 +1485,10 @@ type RaftMessage struct {
 	TransferBackoffNs int64 `protobuf:"varint,120,opt,name=transfer_backoff_ns,json=transferBackoffNs,proto3" json:"transfer_backoff_ns,omitempty"`
 	// In a transfer: its reason, for the receiver's status.
 	TransferReason string `protobuf:"bytes,121,opt,name=transfer_reason,json=transferReason,proto3" json:"transfer_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With transfer_backoff_ns: the sender's estimate of its latency.
+	TransferLatencyNs int64 `protobuf:"varint,122,opt,name=transfer_latency_ns,json=transferLatencyNs,proto3" json:"transfer_latency_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -1622,6 +1624,13 @@ func (x *RaftMessage) GetTransferReason() string {
 		return x.TransferReason
 	}
 	return ""
+}
+
+func (x *RaftMessage) GetTransferLatencyNs() int64 {
+	if x != nil {
+		return x.TransferLatencyNs
+	}
+	return 0
 }
 
 // Fence says that raft_id has had an unverified start after its incarnations up to the position superseded.
@@ -4111,7 +4120,7 @@ const file_peer_proto_rawDesc = "" +
 	"\b_payload\"G\n" +
 	"\x0fSnapshotRequest\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xfe\x03\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xae\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -4130,7 +4139,8 @@ const file_peer_proto_rawDesc = "" +
 	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12*\n" +
 	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fences\x12.\n" +
 	"\x13transfer_backoff_ns\x18x \x01(\x03R\x11transferBackoffNs\x12'\n" +
-	"\x0ftransfer_reason\x18y \x01(\tR\x0etransferReasonJ\x04\b\x15\x10\x16\"`\n" +
+	"\x0ftransfer_reason\x18y \x01(\tR\x0etransferReason\x12.\n" +
+	"\x13transfer_latency_ns\x18z \x01(\x03R\x11transferLatencyNsJ\x04\b\x15\x10\x16\"`\n" +
 	"\x05Fence\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x128\n" +
 	"\n" +

@@ -1293,6 +1293,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransferLatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferLatencyNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.TransferReason) > 0 {
 		i -= len(m.TransferReason)
 		copy(dAtA[i:], m.TransferReason)
@@ -3994,6 +4001,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	l = len(m.TransferReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TransferLatencyNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferLatencyNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8255,6 +8265,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TransferReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferLatencyNs", wireType)
+			}
+			m.TransferLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16911,6 +16940,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TransferReason = stringValue
 			iNdEx = postIndex
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferLatencyNs", wireType)
+			}
+			m.TransferLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

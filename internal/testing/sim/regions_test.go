@@ -102,3 +102,22 @@ func TestShorterLogsCostTheFirstCommitNoRoundTrip(t *testing.T) {
 		s.requireWithin(roundTrip*3/2, times.FirstCommit-times.Elected, "the first commit")
 	})
 }
+
+// The first transfer precedes the clients. It has helped, so it does not delay the second.
+func TestPrimaryMovesTwiceIfTheClientsArriveLater(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		local := s.startRegions()
+		moveClients := func(source, destination []*host) {
+			for index := range source {
+				source[index].extraConnectionCount, destination[index].extraConnectionCount = 0, 1000
+			}
+		}
+		second := []*host{s.hosts[1], s.hosts[4]}
+		moveClients(local, second)
+		s.requireSuccess(s.sendOnce(local[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, "C", "")))
+		s.requirePrimaryChanges(1, func() { s.runFor(adaptationTime) })
+		moveClients(second, local)
+		s.requirePrimaryChanges(1, func() { s.runFor(2 * adaptationTime) })
+		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary is beside the clients")
+	})
+}

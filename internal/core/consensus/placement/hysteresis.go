@@ -1,6 +1,10 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/topology/distance"
+)
 
 const (
 	// MinTransferDelay is how long a better voter must have existed before the primary transfers its role.
@@ -17,10 +21,13 @@ const (
 //
 // The role itself can make a voter slow, as under overload, and then every primary finds a faster backup. Each transfer
 // therefore multiplies the delay of the next one. That backoff passes to the successor, and ends once no voter has been
-// better than the primary for backoffResetTime.
+// better than the primary for backoffResetTime. It does not apply while the primary is much faster than its predecessor
+// was, because that transfer has helped.
 type Hysteresis struct {
 	// Backoff is added to the least delay.
 	Backoff time.Duration
+	// PredecessorLatency is the Estimate.Latency of the primary that has passed on Backoff.
+	PredecessorLatency time.Duration
 	// evidence is the time with a better voter, less the time without one. unsaturatedEvidence is a part of it.
 	evidence, unsaturatedEvidence time.Duration
 	// quietTime is the converse of evidence. Neither is negative.
@@ -29,12 +36,15 @@ type Hysteresis struct {
 
 // AddEvidence is called on the primary after an interval with a better voter, and reports whether a transfer is due.
 // isSaturated says that the primary's backlog of writes, or a backup's catch-up, can explain its latency.
-func (h *Hysteresis) AddEvidence(interval, minDelay time.Duration, isSaturated bool) (isDue bool) {
+func (h *Hysteresis) AddEvidence(interval, minDelay, latency time.Duration, isSaturated bool) (isDue bool) {
 	h.evidence, h.quietTime = h.evidence+interval, max(h.quietTime-interval, 0)
 	if !isSaturated {
 		h.unsaturatedEvidence += interval
 	}
-	return max(h.unsaturatedEvidence, h.evidence-saturationDelay) >= minDelay+h.Backoff
+	if !distance.IsMuchSlower(h.PredecessorLatency, latency) {
+		minDelay += h.Backoff
+	}
+	return max(h.unsaturatedEvidence, h.evidence-saturationDelay) >= minDelay
 }
 
 // RecordQuietInterval is called on the primary after an interval without a better voter.
