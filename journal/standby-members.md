@@ -24,8 +24,12 @@ in the member, so any crash is repaired by running the command again.
 | Send one member's snapshot to the others | Takes minutes for a large state. The logs differ by a few entries |
 | Found the cell with one voter, and add the others | The same transfer, and one disk is the only copy meanwhile |
 | A freeze that times out | A member could follow the old cell again while another is already restored |
+| A freeze that ignores the voters | The first version. After an interrupted command the cell could continue, and a repetition then dropped all its later writes, even with `--planned`. A frozen member now follows a cell that has continued, and `--planned` needs a voter's confirmation of the seal |
 | Sync each batch | The recovery point improves only if the standby region loses power at the same time |
 | Promote automatically | Two regions cannot tell a loss from a partition. An operator decides, and the members must have heard of no primary for 5 s |
+
+Two gaps remain. Members that have taken the step Restore no longer listen, so a command that is interrupted just before Initialize replaces the old cell when it
+is repeated. Two unplanned promotions of disjoint sets do not notice each other. Only the first of two planned ones gets the seal.
 
 ## The old region
 
@@ -46,6 +50,10 @@ as a second cell, and the client needed 52 to 57 s.
 The checker treats the run as two histories, which it tells apart by their generation, and applies the ordinary models to each. Its first runs
 showed two effects that are no defects: the new cell queues an acquire of a free lock during its grant delay, and it rejects an old sequencer before the holder
 knows that its session has ended.
+
+The first run at the reference load had a lag of 5.4 s while the fleet started. The drill had added the delay just before that, and a
+[send window](regions.md) notices a longer round trip only after its queue was empty. A burst of 20 MB gave 4.9 s in that case, and 0.85 s after a pause of 3 s,
+which is near the window's limit of 1 MiB for each round trip.
 
 ## Kubernetes
 

@@ -33,6 +33,11 @@ func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
 			return nil, refuse("%s has not finished its first snapshot: %s", m.Name, m.Problem)
 		}
 	}
+	for _, m := range members {
+		if sealedBy := m.Standby.GetSealedBy(); r.IsPlanned && sealedBy != "" && plan.MapAddresses()[sealedBy] == "" {
+			return nil, refuse("the cell is sealed for a move to %s, which --endpoints does not list", sealedBy)
+		}
+	}
 	_, _, err := generation.Choose(generation.Proposal{
 		TimeUnixUs: uint64(max(time.Now().UnixMicro(), 0)), EarlierGeneration: first.Generation,
 		MinGeneration: r.MinGeneration, IsRestored: true,
@@ -57,7 +62,7 @@ func (r *run) freeze(ctx context.Context, members, following []member, plan *wir
 	for _, m := range following {
 		silence := time.Duration(m.Standby.GetPrimarySilenceMs()) * time.Millisecond
 		switch {
-		case m.Standby.GetIsSealed() || m.Promotion != nil || silence >= wire.PromotionSilence:
+		case m.Standby.GetIsSealed() || m.Promotion != nil || m.isSilent():
 		case isSealed:
 			return fmt.Errorf("%s has not applied the seal yet", m.Name)
 		case m.Primary != "" && time.Since(r.startedAt) > obstacleTimeout:
@@ -69,6 +74,31 @@ func (r *run) freeze(ctx context.Context, members, following []member, plan *wir
 		}
 	}
 	return r.sendStep(ctx, following, wire.Promote_FREEZE, plan)
+}
+
+func (m member) isSilent() bool {
+	return time.Duration(m.Standby.GetPrimarySilenceMs())*time.Millisecond >= wire.PromotionSilence
+}
+
+// checkReplacedCell precedes the step RESTORE, because the cell may have continued since an earlier run froze the
+// members. A frozen member that hears of that follows the cell again.
+func (r *run) checkReplacedCell(members []member) (isSealed bool, err error) {
+	sealedBy := members[0].Standby.SealedBy
+	hasSeal := slices.ContainsFunc(members, func(m member) bool { return m.Name == sealedBy })
+	isConfirmed := slices.ContainsFunc(members, func(m member) bool { return m.Standby.IsSealConfirmed })
+	switch index := slices.IndexFunc(members, func(m member) bool { return !r.wasSilent[m.Name] }); {
+	case isConfirmed && hasSeal:
+		return true, nil
+	case isConfirmed:
+		return false, refuse("the cell is sealed for a move to %s, which --endpoints does not list", sealedBy)
+	case r.IsPlanned:
+		return false, r.reportObstacle("--planned needs a serving cell, but no voter confirms that it is sealed at "+
+			"revision %d; if the voters are lost, repeat the command without --planned", members[0].Revision)
+	case index >= 0:
+		return false, fmt.Errorf("%s has not been without a primary for %v yet",
+			members[index].Name, wire.PromotionSilence)
+	}
+	return false, nil
 }
 
 // checkAgreement returns nil once the frozen members have one state. Their equal checksums confirm that state.
@@ -92,8 +122,7 @@ func checkAgreement(members []member) error {
 func (r *run) describeFinalState(plan *wire.Promotion, members []member) {
 	first := members[0]
 	plan.Index, plan.StateChecksum, plan.Revision = first.AppliedIndex, first.StateChecksum, first.Revision
-	plan.TimeUnixUs, plan.IsPlanned = first.Standby.AppliedTimeUnixUs, first.Standby.IsSealed
-	plan.MinGeneration = r.MinGeneration
+	plan.TimeUnixUs, plan.MinGeneration = first.Standby.AppliedTimeUnixUs, r.MinGeneration
 	if !plan.IsPlanned {
 		plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
 	}

@@ -69,6 +69,9 @@ type run struct {
 	startedAt time.Time
 	// hasChanged is set before the first step is sent.
 	hasChanged bool
+	// wasSilent has the names of the members that were without a primary for wire.PromotionSilence during this run.
+	// The step FREEZE restarts that time.
+	wasSilent map[string]bool
 }
 
 // Run returns once all members are ready voters of the new cell. Unless the error is an IncompleteError, it has changed
@@ -77,7 +80,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if count := len(options.Endpoints); !wire.IsPromotionSize(count) {
 		return Result{}, refuse("--endpoints has %d addresses, expected those of 3 or 5 standby members", count)
 	}
-	r := &run{Options: options, startedAt: time.Now()}
+	r := &run{Options: options, startedAt: time.Now(), wasSilent: map[string]bool{}}
 	var lastErr error
 	for {
 		status, err := r.takeStep(ctx)
@@ -127,6 +130,10 @@ func (r *run) takeStep(ctx context.Context) (*wire.ReplicaStatus, error) {
 	if err := checkAgreement(members); err != nil {
 		return nil, err
 	}
+	plan.IsPlanned, err = r.checkReplacedCell(members)
+	if err != nil {
+		return nil, err
+	}
 	r.describeFinalState(plan, members)
 	return nil, r.sendStep(ctx, members, wire.Promote_RESTORE, plan)
 }
@@ -143,6 +150,7 @@ func (r *run) queryMembers(ctx context.Context) ([]member, error) {
 	}
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	for index, m := range members {
+		r.wasSilent[m.Name] = m.isSilent() || r.wasSilent[m.Name] && m.Primary == ""
 		switch {
 		case index > 0 && m.Name == members[index-1].Name:
 			return nil, refuse("endpoints %s and %s both have the name %q, expected different standby members",
@@ -193,10 +201,20 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 		return nil, refuse("%s was already promoted as one of %s; --endpoints must list exactly those",
 			restored.Name, FormatNames(plan))
 	}
+	if r.IsPlanned && !plan.IsPlanned {
+		return nil, refuse("%s was already promoted without --planned, and lacks all writes after revision %d; "+
+			"repeat the command without --planned to accept that", restored.Name, plan.Revision)
+	}
 	isFormed := slices.ContainsFunc(members, func(m member) bool { return m.Standby == nil && m.CellId != 0 })
 	for _, m := range members {
 		switch {
 		case isFormed || m.Standby == nil || m.Promotion.GetIndex() != 0:
+		case !slices.ContainsFunc(members, func(source member) bool {
+			return source.Standby != nil && source.AppliedIndex == plan.Index
+		}) && (m.AppliedIndex == 0 && m.Role == wire.RoleStandby || m.AppliedIndex > plan.Index):
+			return nil, r.reportObstacle("%s no longer has the state at index %d to which %s is promoted. If the old "+
+				"cell serves, restart %[3]s with an empty data directory. Otherwise run `lockcell backup extract` on "+
+				"the data of %[3]s, and restore that file on all members", m.Name, plan.Index, restored.Name)
 		case m.Promotion.HasMembersOf(plan):
 			return nil, r.sendStep(ctx, []member{m}, wire.Promote_RESTORE, plan)
 		default:

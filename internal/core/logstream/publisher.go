@@ -35,6 +35,8 @@ type Route struct {
 	// Primary is empty while there is no route.
 	Primary     string
 	Term, Epoch uint64
+	// SealedRevision is peerwire.ParentStatus.SealedRevision.
+	SealedRevision uint64
 }
 
 // Announcements are the values from the primary's heartbeats. They may reach a child one heartbeat late.
@@ -268,6 +270,7 @@ func (p *Publisher) sendStatus(c *child, announcements Announcements, summary ch
 		status.LeaseClockNs, status.StateFormat = int64(announcements.LeaseClock), announcements.StateFormat
 		status.CreditBytes, status.ChildCount = uint32(announcements.CreditBytes), summary.count
 		status.ChildTransferTimeNs, status.IsFrozen = summary.transferTimeNs, p.route.IsFrozen
+		status.SealedRevision = p.route.SealedRevision
 		if c.subscription.ConfigurationChecksum != p.log.configurationChecksum {
 			status.Configuration = p.log.configuration
 		}

@@ -36,11 +36,15 @@ func (n *Node) serveChildren() {
 	} else {
 		acceptsChildren = acceptsChildren && current.Subscriber.HasVoterAsParent()
 	}
+	var sealedRevision uint64
+	if position := n.machine.Position(); position.SealedBy != "" {
+		sealedRevision = position.Revision
+	}
 	current.publisher.Flush(
 		logstream.Route{
 			AcceptsChildren: acceptsChildren, IsSubscriber: view.IsSubscriber,
-			IsFrozen: n.isStandby && current.Subscriber.IsFrozen(),
-			Primary:  view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
+			IsFrozen: n.isStandby && current.Subscriber.IsFrozen(), SealedRevision: sealedRevision,
+			Primary: view.Primary, Term: view.Term, Epoch: n.router.RouteEpoch(),
 		},
 		logstream.Announcements{
 			LeaseClock:  view.LeaseClock,

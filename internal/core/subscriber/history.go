@@ -17,7 +17,7 @@ import (
 // start. The subscriber joins no cell of an earlier one.
 func (c *Core) SetMinGeneration(generation uint64) { c.minGeneration = generation }
 
-// ReplacementError wraps the consensus.ErrLogConflict of a subscriber whose cell has been replaced by Successor.
+// ReplacementError is the reason for the stop of a subscriber whose cell has been replaced by Successor.
 type ReplacementError struct {
 	error
 	Successor *peerwire.Genesis
@@ -34,8 +34,12 @@ func (c *Core) ReceiveGenesis(peer string, genesis *peerwire.Genesis) {
 		identity.Promotion = c.identity.Promotion
 		c.stop(&consensus.AdoptionError{Identity: identity})
 	case consensus.IsSuccessor(genesis, own):
+		class := consensus.ErrLogConflict
+		if promotion := genesis.Promotion; promotion.GetIsPlanned() && promotion.CellId == own.CellId {
+			class = consensus.ErrDataLoss // The successor has every write.
+		}
 		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",
-			consensus.ErrLogConflict, peer, genesis.Generation, own.Generation), genesis})
+			class, peer, genesis.Generation, own.Generation), genesis})
 	default:
 		c.foreignCell = foreignCell{peer, genesis.Generation, c.now}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/topology"
@@ -55,12 +56,6 @@ func (c *Core) receiveConfiguration(configuration *peerwire.StreamConfiguration,
 // updateCandidates keeps the configured voters among the candidates, because all of the known ones may have been
 // replaced while this subscriber was away.
 func (c *Core) updateCandidates() {
-	if c.IsFrozen() {
-		addressByName := c.identity.Promotion.MapAddresses()
-		delete(addressByName, c.options.Name)
-		c.effects.SetPeers(addressByName)
-		return
-	}
 	addressByName := maps.Clone(c.options.Voters)
 	if c.getMembership() == nil { // The configured voters can be those of the replaced cell.
 		maps.Copy(addressByName, c.identity.Genesis.GetPromotion().MapAddresses())
@@ -79,6 +74,9 @@ func (c *Core) updateCandidates() {
 			addressByName[member.Name] = member.PeerAddress
 		}
 	}
+	c.standby.voterNames = slices.DeleteFunc(slices.Sorted(maps.Keys(addressByName)), func(name string) bool {
+		return c.identity.Promotion.MapAddresses()[name] != ""
+	})
 	usable := &peerwire.TreeDirectory{Clients: c.log.Directory().GetClients()}
 	for _, listed := range c.log.Directory().GetSubscribers() {
 		if c.options.IsRestricted || !listed.IsRestricted {
@@ -89,6 +87,9 @@ func (c *Core) updateCandidates() {
 	c.parents.SetCandidates(topology.ListParents(c.describeSelf(), c.members.all))
 	for _, listed := range usable.Subscribers {
 		addressByName[listed.Name] = cmp.Or(addressByName[listed.Name], listed.PeerAddress)
+	}
+	if c.IsFrozen() {
+		maps.Copy(addressByName, c.identity.Promotion.MapAddresses())
 	}
 	delete(addressByName, c.options.Name)
 	c.effects.SetPeers(addressByName)

@@ -12,9 +12,12 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// A promotion first freezes its members. A frozen member ignores the voters, and subscribes to the other members of the
-// promotion instead, until all have the state with the highest term and index. Each then restores that state in place.
+// A promotion first freezes its members. A frozen member takes no entry from the voters, but from the other members of
+// the promotion, until all have the state with the highest term and index. Each then restores that state in place.
 // Both steps are changes of the identity, so they survive a crash. See journal/standby-members.md.
+
+// sealConfirmationTime is how long a voter's report of the seal counts.
+const sealConfirmationTime = 500 * time.Millisecond
 
 // IsFrozen reports whether the member has taken the step FREEZE.
 func (c *Core) IsFrozen() bool { return c.identity.Promotion != nil }
@@ -82,6 +85,22 @@ func (c *Core) receiveFrozenStatus(peer string, status *peerwire.ParentStatus) {
 	}
 	if status.IsFrozen {
 		c.standby.statusByName[peer] = status
+	} else if status.Primary != "" && !status.IsSubscriber {
+		c.checkReplacedCell(peer, status)
+	}
+}
+
+// checkReplacedCell ends the freeze if the cell has continued, as after a partition or a cancelled move. The promotion
+// would otherwise drop all its later writes.
+func (c *Core) checkReplacedCell(voter string, status *peerwire.ParentStatus) {
+	position := c.applied.Position()
+	if position.SealedBy != "" && status.SealedRevision == position.Revision {
+		c.standby.sealConfirmedUntil = c.now + sealConfirmationTime
+	} else if status.Confirmed.GetIndex() > position.Index && position.Index != 0 {
+		c.options.Logger.Warn("the promotion is abandoned, because the cell still serves", "voter", voter)
+		identity := proto.CloneOf(c.identity)
+		identity.Promotion = nil
+		c.stop(&consensus.AdoptionError{Identity: identity})
 	}
 }
 

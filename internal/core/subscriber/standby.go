@@ -20,6 +20,10 @@ type standby struct {
 	roundTrip time.Duration
 	// The member has stored and verified what its parent had confirmed at currentAt. It is the start until then.
 	currentAt time.Duration
+	// voterNames are the contacts from which a frozen member learns whether its cell serves.
+	voterNames []string
+	// sealConfirmedUntil ends the effect of a voter's latest report of the same seal.
+	sealConfirmedUntil time.Duration
 	// statusByName holds the latest status of each other member of the promotion.
 	statusByName map[string]*peerwire.ParentStatus
 }
@@ -43,6 +47,7 @@ func (c *Core) addStandbyStatus(status *wire.ReplicaStatus) {
 		PeerAddress: c.options.PeerAddress, LagMs: uint64(c.getLagMs()),
 		PrimarySilenceMs: uint64((c.now - c.standby.heardPrimaryAt).Milliseconds()),
 		IsSealed:         position.SealedBy != "", AppliedTimeUnixUs: position.TimeUnixUs,
+		SealedBy: position.SealedBy, IsSealConfirmed: c.now < c.standby.sealConfirmedUntil,
 		IsSettled: c.IsFrozen() && !c.load.isActive && position.Index == lastIndex && c.log.StoredIndex() == lastIndex,
 	}
 	for _, member := range status.Members {

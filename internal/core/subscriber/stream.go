@@ -150,6 +150,9 @@ func (c *Core) FinishWrite(writes []LogWrite) {
 func (c *Core) visitContacts(visit func(name string)) {
 	if c.IsFrozen() {
 		c.visitPromotedPeers(visit)
+		for _, name := range c.standby.voterNames {
+			visit(name)
+		}
 		return
 	}
 	c.parents.VisitContacts(visit)

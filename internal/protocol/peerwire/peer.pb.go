@@ -920,6 +920,8 @@ type ParentStatus struct {
 	IsSubscriber    bool `protobuf:"varint,16,opt,name=is_subscriber,json=isSubscriber,proto3" json:"is_subscriber,omitempty"`
 	// The sender is a frozen standby member, and confirmed is its own applied state.
 	IsFrozen bool `protobuf:"varint,20,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	// The revision of the sender's applied state if that is sealed, and otherwise 0.
+	SealedRevision uint64 `protobuf:"varint,21,opt,name=sealed_revision,json=sealedRevision,proto3" json:"sealed_revision,omitempty"`
 	// The number of subscribers that take their entries from the sender.
 	ChildCount uint32 `protobuf:"varint,18,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
 	// The longest of their Subscription.transfer_time_ns.
@@ -1024,6 +1026,13 @@ func (x *ParentStatus) GetIsFrozen() bool {
 		return x.IsFrozen
 	}
 	return false
+}
+
+func (x *ParentStatus) GetSealedRevision() uint64 {
+	if x != nil {
+		return x.SealedRevision
+	}
+	return 0
 }
 
 func (x *ParentStatus) GetChildCount() uint32 {
@@ -4072,7 +4081,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tis_member\x18\x15 \x01(\bR\bisMember\x123\n" +
 	"\x15unverified_generation\x18\x16 \x01(\x04R\x14unverifiedGeneration\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x17 \x01(\bR\tisStandby\"\xcd\x06\n" +
+	"is_standby\x18\x17 \x01(\bR\tisStandby\"\xf6\x06\n" +
 	"\fParentStatus\x12)\n" +
 	"\x10subscriber_nonce\x18\x01 \x01(\x06R\x0fsubscriberNonce\x123\n" +
 	"\x15subscription_sequence\x18\x02 \x01(\x04R\x14subscriptionSequence\x12\x1a\n" +
@@ -4080,7 +4089,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x17subscription_sent_at_ns\x18\x11 \x01(\x03R\x14subscriptionSentAtNs\x12)\n" +
 	"\x10accepts_children\x18\x04 \x01(\bR\x0facceptsChildren\x12#\n" +
 	"\ris_subscriber\x18\x10 \x01(\bR\fisSubscriber\x12\x1b\n" +
-	"\tis_frozen\x18\x14 \x01(\bR\bisFrozen\x12\x1f\n" +
+	"\tis_frozen\x18\x14 \x01(\bR\bisFrozen\x12'\n" +
+	"\x0fsealed_revision\x18\x15 \x01(\x04R\x0esealedRevision\x12\x1f\n" +
 	"\vchild_count\x18\x12 \x01(\rR\n" +
 	"childCount\x123\n" +
 	"\x16child_transfer_time_ns\x18\x13 \x01(\x03R\x13childTransferTimeNs\x12\x1f\n" +

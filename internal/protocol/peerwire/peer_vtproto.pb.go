@@ -807,6 +807,13 @@ func (m *ParentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SealedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsFrozen {
 		i--
 		if m.IsFrozen {
@@ -3823,6 +3830,9 @@ func (m *ParentStatus) SizeVT() (n int) {
 	}
 	if m.IsFrozen {
 		n += 3
+	}
+	if m.SealedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7230,6 +7240,25 @@ func (m *ParentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFrozen = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRevision", wireType)
+			}
+			m.SealedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15910,6 +15939,25 @@ func (m *ParentStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFrozen = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRevision", wireType)
+			}
+			m.SealedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10212,8 +10212,12 @@ type StandbyStatus struct {
 	IsSettled bool `protobuf:"varint,5,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// The primary's clock in the last applied entry.
 	AppliedTimeUnixUs int64 `protobuf:"varint,6,opt,name=applied_time_unix_us,json=appliedTimeUnixUs,proto3" json:"applied_time_unix_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The standby member that has asked for the seal.
+	SealedBy string `protobuf:"bytes,7,opt,name=sealed_by,json=sealedBy,proto3" json:"sealed_by,omitempty"`
+	// A voter with a primary has just reported the same seal, so the move was not cancelled.
+	IsSealConfirmed bool `protobuf:"varint,8,opt,name=is_seal_confirmed,json=isSealConfirmed,proto3" json:"is_seal_confirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -10286,6 +10290,20 @@ func (x *StandbyStatus) GetAppliedTimeUnixUs() int64 {
 		return x.AppliedTimeUnixUs
 	}
 	return 0
+}
+
+func (x *StandbyStatus) GetSealedBy() string {
+	if x != nil {
+		return x.SealedBy
+	}
+	return ""
+}
+
+func (x *StandbyStatus) GetIsSealConfirmed() bool {
+	if x != nil {
+		return x.IsSealConfirmed
+	}
+	return false
 }
 
 type Administer struct {
@@ -12239,7 +12257,7 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\rR\fgrantDelayMs\";\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe4\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xad\x02\n" +
 	"\rStandbyStatus\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12,\n" +
@@ -12247,7 +12265,9 @@ const file_client_proto_rawDesc = "" +
 	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\x05 \x01(\bR\tisSettled\x12/\n" +
-	"\x14applied_time_unix_us\x18\x06 \x01(\x03R\x11appliedTimeUnixUs\"\xab\x02\n" +
+	"\x14applied_time_unix_us\x18\x06 \x01(\x03R\x11appliedTimeUnixUs\x12\x1b\n" +
+	"\tsealed_by\x18\a \x01(\tR\bsealedBy\x12*\n" +
+	"\x11is_seal_confirmed\x18\b \x01(\bR\x0fisSealConfirmed\"\xab\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +

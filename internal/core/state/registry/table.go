@@ -129,6 +129,8 @@ func (t *Table) Register(encoded []byte) {
 	case found && subscribers[index].SealsCell: // A promotion may already rely on the seal.
 		registration.SealsCell = true
 		encoded = wire.AppendMessage(nil, registration)
+	case registration.SealsCell && t.GetListing().SealedBy != "": // Only one promotion may rely on it.
+		return
 	}
 	next := Subscriber{registration, t.tx.Header.LeaseClock + Lease}
 	isRenewal := found && registration.HasListingOf(subscribers[index].Registration)

@@ -1,0 +1,110 @@
+package promotion_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/cli/promotion"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/disktest"
+)
+
+func (f *fixture) newPlannedOptions(selected members) promotion.Options {
+	options := f.newOptions(selected)
+	options.IsPlanned = true
+	return options
+}
+
+// interruptPromotion ends a run after stepCount requests, at which all standby members must be at least frozen.
+func (f *fixture) interruptPromotion(options promotion.Options, stepCount int32) {
+	f.t.Helper()
+	endAfterSteps(&options, stepCount)
+	_, err := f.tryPromotion(options)
+	require.ErrorAs(f.t, err, new(promotion.IncompleteError))
+	for _, standby := range f.Standbys {
+		require.NotNil(f.t, f.getStatus(standby).Promotion)
+	}
+}
+
+func (f *fixture) requireRefusal(options promotion.Options, expected string) {
+	f.t.Helper()
+	_, err := f.tryPromotion(options)
+	require.ErrorContains(f.t, err, expected)
+	require.ErrorAs(f.t, err, new(promotion.RefusalError))
+}
+
+func TestMoveAfterACancelledOneLosesNoWrite(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.interruptPromotion(f.newPlannedOptions(f.Standbys), 4)
+		stopAll(f.Standbys)
+		_, err := f.writer.RemoveMember(celltest.NewContext(f.t), f.Standbys[0].Name)
+		require.NoError(f.t, err)
+		f.putAndReplicate("/file", "after the cancellation")
+
+		f.cutOff(f.Replicas, f.Standbys)
+		startAll(f.Standbys)
+		f.requireRefusal(f.newPlannedOptions(f.Standbys), "no voter confirms that it is sealed")
+		f.SetRules()
+		f.waitUntilReady(f.Standbys...)
+		require.True(f.t, f.promote(f.newPlannedOptions(f.Standbys)).Promotion.IsPlanned)
+		f.requireContent("/file", "after the cancellation")
+	})
+}
+
+func TestFrozenMembersFollowACellThatHasContinued(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.cutOff(f.Replicas, f.Standbys)
+		time.Sleep(wire.PromotionSilence)
+		f.interruptPromotion(f.newOptions(f.Standbys), 3)
+		f.requireRefusal(f.newPlannedOptions(f.Standbys), "--planned needs a serving cell")
+		stopAll(f.Standbys)
+		f.SetRules()
+		f.putAndReplicate("/file", "after the partition")
+
+		startAll(f.Standbys)
+		f.requireRefusal(f.newOptions(f.Standbys), "hears from the serving primary")
+		f.promote(f.newPlannedOptions(f.Standbys))
+		f.requireContent("/file", "after the partition")
+	})
+}
+
+func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		for range 3 {
+			f.AddStandby().Start()
+		}
+		f.waitUntilReady(f.Standbys...)
+		var failures [2]error
+		var runs sync.WaitGroup
+		for index := range failures {
+			runs.Go(func() { _, failures[index] = f.tryPromotion(f.newPlannedOptions(f.Standbys[3*index:][:3])) })
+		}
+		runs.Wait()
+		require.NotEqual(f.t, failures[0] == nil, failures[1] == nil, "%v", failures)
+		time.Sleep(5 * time.Second)
+		for _, standby := range f.Standbys {
+			require.Nil(f.t, findCondition(f.getStatus(standby), "writes_lost"), standby.Name)
+		}
+	})
+}
+
+func TestLossOfTheLastUnrestoredMemberIsExplained(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		stopAll(f.Replicas)
+		time.Sleep(wire.PromotionSilence)
+		f.interruptPromotion(f.newOptions(f.Standbys), 5)
+		for _, standby := range f.Standbys {
+			if f.getStatus(standby).Promotion.Index == 0 {
+				standby.Stop()
+				replaceDisk(standby, disktest.NewFS())
+				standby.Start()
+			}
+		}
+		f.requireRefusal(f.newPlannedOptions(f.Standbys), "already promoted without --planned")
+		f.requireRefusal(f.newOptions(f.Standbys), "run `lockcell backup extract`")
+	})
+}
