@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import inspect
 import os
 from collections.abc import Awaitable, Callable, Coroutine
@@ -328,6 +329,7 @@ def test_end_of_the_event_loop_stops_an_unclosed_worker(cell: LocalCell, client:
     with pytest.raises(RuntimeError, match="another event loop"):
         asyncio.run(unclosed.get("/a"))
     unclosed._transport.close()
+    gc.collect()  # A later test must not get its warnings.
 
 
 def test_handler_of_the_other_api_is_refused() -> None:
