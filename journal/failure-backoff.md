@@ -31,9 +31,9 @@ go test ./internal/core/planner -v -run RandomFaults -planner.first 200000 -plan
 Every kind of fault gains: bad shards 41%, hanging preparations 34%, outages 29%, bad workers 18% and crash loops 14%. The rest is mostly the lease after a crash and the delay of a report.
 The further preparations are mostly loads that used to follow the grant.
 
-**The worse cases.** Seed 1620 has 1,884 unserved shard-seconds instead of 336, and seed 201,495 has 2,040 instead of 131. In seed 1620 an outage moves all shards to a worker in a crash loop.
-Its restart is in the crash backoff when the only other worker turns bad, and an idle failing worker takes no failed shard. Under blame, the shards had happened to stay on the right one.
-The other traced cases also have two workers: one is repaired, and waits up to a minute until its last report has expired.
+**The worse cases.** Seed 1620 has 1,884 unserved shard-seconds instead of 336, and seed 201,495 has 2,040 instead of 131. Both have two workers.
+One is idle in the backoff of a crash loop that has ended, and so takes no failed shard, when the other turns bad. Under blame, the shards had happened to stay on the right one.
+In other traced cases a repaired worker waits up to a minute until its last report has expired, or a retry returns to a worker whose preparations hang, which costs 30 s.
 
 | Step, on seeds 0-999, where blame has 77,167 | Unserved shard-seconds |
 |---|---|
@@ -61,6 +61,8 @@ The other traced cases also have two workers: one is repaired, and waits up to a
 - **No withdrawal.** The second worker's failure still ends the first one's backoff. Otherwise a bad shard would raise the alert for healthy workers.
 - **Moving only on a recent report** lost the shard of a handler that reports once and waits for its revocation, because the backoff outlasts the report. A report now counts from the end of the backoff. That adds 5% more grants.
 - **Preparing every failed shard** would evacuate only 256 shards for each preparation time, which the small schedules cannot show. Beyond the limit of concurrent moves, a shard that has just failed moves unprepared.
+- **Two fixes of the worse cases** only traded them for others, and were not kept. Keeping a retry off the worker whose preparation failed last gave 118,402 shard-seconds.
+  Also giving failed shards to an idle worker in a crash backoff gave 118,191, with 3% more grants.
 - **Balancing returned a recovered shard** to the worker on which it had failed, every minute. It now gives such shards last.
 
 **Costs.** The handler of a bad shard runs about once a second, where the shard used to rest without an owner. The cell ignores all but one of its reports in 10 s, because each change costs the planner a round.
