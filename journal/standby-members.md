@@ -14,7 +14,7 @@ in the member, so any crash is repaired by running the command again.
 
 | Step | Effect | Why |
 |---|---|---|
-| Seal, only with `--planned` | A log entry makes the old cell refuse all requests | A member that has applied it has every acknowledged write |
+| Seal, only with `--planned` | A log entry makes the old cell refuse all requests. Its lease clock stops, so a cancelled move ends no session | A member that has applied it has every acknowledged write |
 | Freeze | The members leave the old cell and follow each other | The most current one passes on what the others lack |
 | Restore | With equal indexes and checksums, each converts its state in place | Three equal checksums confirm the state, so no file is read again |
 | Initialize | As `lockcell init` | |

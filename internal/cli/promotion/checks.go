@@ -56,6 +56,10 @@ func (r *run) freeze(ctx context.Context, members, following []member, plan *wir
 			if !m.Ready {
 				return r.reportObstacle("--planned needs a serving cell, and %s is not ready: %s", m.Name, m.Problem)
 			}
+			if m.StateFormat < wire.StateFormat6 {
+				return refuse("--planned needs state format %d, but the cell has format %d; finish its upgrade",
+					wire.StateFormat6, m.StateFormat)
+			}
 		}
 		return r.sendStep(ctx, following[:1], wire.Promote_SEAL, plan)
 	}

@@ -186,10 +186,11 @@ func endAfterSteps(options *promotion.Options, stepCount int32) {
 
 func TestRemovalOfTheSealingMemberCancelsAPlannedMove(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
-		options := f.newOptions(f.Standbys)
-		options.IsPlanned = true
+		session, err := f.writer.NewSession(celltest.NewContext(f.t))
+		require.NoError(f.t, err)
+		options := f.newPlannedOptions(f.Standbys)
 		endAfterSteps(&options, 1)
-		_, err := f.tryPromotion(options)
+		_, err = f.tryPromotion(options)
 		require.ErrorAs(f.t, err, new(promotion.IncompleteError))
 		require.NotNil(f.t, findCondition(f.getStatus(f.Replicas[0]), "cell_sealed"), "renewals keep the seal")
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
@@ -197,9 +198,13 @@ func TestRemovalOfTheSealingMemberCancelsAPlannedMove(t *testing.T) {
 		_, err = f.writer.Get(ctx, "/file")
 		require.ErrorIs(f.t, err, client.ErrUnavailable)
 
+		time.Sleep(2 * wire.DefaultSessionLease)
 		_, err = f.writer.RemoveMember(celltest.NewContext(f.t), f.Standbys[0].Name)
 		require.NoError(f.t, err)
 		f.putAndReplicate("/file", "served again")
+		time.Sleep(2 * wire.DefaultSessionLease)
+		_, err = session.TryAcquire(celltest.NewContext(f.t), "/lock")
+		require.NoError(f.t, err, "the seal counts as an outage")
 		_, standbys := f.listStandbys()
 		require.Len(f.t, standbys, 3)
 	})

@@ -74,6 +74,7 @@ func (p *Proposer) Propose(isWithheld bool) {
 func (p *Proposer) proposeEntry(selected selection) bool {
 	term := p.term
 	p.detectOutage()
+	term.clock.recordSeal(p.position.SealedBy != "", p.now)
 	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
 	upgradeFormat, memberChanges := p.getUpgradeFormat(), p.ListUnrecordedMemberChanges()
 	term.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{

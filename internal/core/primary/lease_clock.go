@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type leaseClock struct {
 	resumedAt time.Duration
 	// The clock runs slowly until slowUntil; see reconnection.go.
 	slowUntil time.Duration
+	// sealedAt is when this primary first saw the current seal, or 0.
+	sealedAt time.Duration
 }
 
 func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time.Duration {
@@ -75,6 +78,16 @@ func (l *leaseClock) recordOutage(servedAt, now time.Duration) {
 	}
 	l.extendLeases = true
 	l.outage = max(l.outage, outage)
+}
+
+// recordSeal precedes each stamp. A sealed cell refuses renewals, so the seal counts as an outage.
+func (l *leaseClock) recordSeal(isSealed bool, now time.Duration) {
+	if isSealed {
+		l.sealedAt, l.stampedAt = cmp.Or(l.sealedAt, now), now
+	} else if l.sealedAt != 0 {
+		l.recordOutage(l.sealedAt, now)
+		l.sealedAt, l.stampedAt, l.resumedAt = 0, now, now
+	}
 }
 
 func (p *Proposer) isStampDue() bool {
