@@ -43,7 +43,7 @@ func (c *Call) execute(read state.ReadFunc) {
 		c.isLarge = true
 		return
 	}
-	if get := request.GetGetFile(); get.GetAt() != nil && !c.isLarge && c.machine.HasLongFileHistory(get.Path) {
+	if get := request.GetGetFile(); get.GetAt() != nil && !c.isLarge && c.machine.HasLongFileHistory(get) {
 		c.isLarge = true
 		return
 	}

@@ -23,8 +23,10 @@ func (m *Machine) EstimateSizeBytes() uint64 {
 	return m.committed.Load().header.StoredBytes + m.fileHistory.GetSizeBytes()
 }
 
-// HasLongFileHistory reports whether a past read of the file at path can take as long as a listing.
-func (m *Machine) HasLongFileHistory(path string) bool { return m.fileHistory.HasManySegments(path) }
+// HasLongFileHistory reports whether request, a past read, can take as long as a listing.
+func (m *Machine) HasLongFileHistory(request *wire.GetFile) bool {
+	return m.fileHistory.HasManySegments(request.Path, request.At)
+}
 
 func (m *Machine) readFileHistory(r *wire.Request, caller *logwire.Caller) (response *wire.Response, err error) {
 	if damage := m.Damage(); errors.Is(damage, filehistory.ErrDamaged) {

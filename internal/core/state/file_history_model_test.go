@@ -186,6 +186,7 @@ func (m *historyModel) checkFiles() {
 		expected := past.files[path]
 		require.Equal(m.t, formatMessage(expected.GetInfo()), formatMessage(response.GetFile().GetInfo()), path)
 		require.Equal(m.t, string(expected.GetContent()), string(response.GetFile().GetContent()))
+		point = wire.NewRevisionPoint(response.Revision) // The revision of a time holds for other paths too.
 	}
 	if response := m.read(&wire.GetFiles{Paths: historyFilePaths[2:6], At: point}, past); response != nil {
 		for _, actual := range response.GetFiles().Files {

@@ -128,6 +128,20 @@ func TestTimesAroundABackwardStepOfTheWallClock(t *testing.T) {
 	require.Equal(t, "invalid_argument", h.readRevision("/a/file", revisions[0]+1))
 }
 
+func TestRevisionOfATimeSelectsNoLaterStateOfAnotherDirectory(t *testing.T) {
+	h := newTimedHarness(t)
+	h.putAtTime("/quiet/file", "", time.Minute)
+	expected := h.putAtTime("/busy/file", "1", 2*time.Minute)
+	h.putAtTime("/busy/file", "2", 4*time.Minute)
+	h.putAtTime("/busy/file", "3", 5*time.Minute)
+	resolve := func() uint64 {
+		return h.Read(newRequest(&wire.GetFile{Path: "/quiet/file", At: newTimePoint(3 * time.Minute)}), nil).Revision
+	}
+	require.Equal(t, expected, resolve())
+	h.requireSuccess(newRequest(&wire.PurgeHistory{Path: "/busy", Recursive: true}))
+	require.Equal(t, "history_compacted", h.readRevision("/busy/file", resolve()))
+}
+
 func TestPastVersionNeedsTheReadPermissionNowAndWhileItWasCurrent(t *testing.T) {
 	h, reader := newTimedHarness(t), &logwire.Caller{Principal: "reader"}
 	setRule := func(path, principal string, permissions uint32) {

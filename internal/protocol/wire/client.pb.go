@@ -4255,7 +4255,7 @@ func (x *DirectoryEntry) GetInfo() *FileInfo {
 }
 
 // Point selects a past state of the permanent files, with exactly one of its fields. Response.revision is then the
-// revision of that state, which later pages and requests for the same paths should use as their Point.
+// revision of that state, which later pages and requests should use as their Point.
 //
 // The read is exact or fails: with HISTORY_COMPACTED if the point is no longer retained for one of the paths, and with
 // INVALID_ARGUMENT if it is in the future or a step of the wall clock makes it ambiguous. Both messages name the

@@ -54,43 +54,86 @@ func (r *reader) checkRevision(revision uint64) error {
 	if revision < r.getOldestPoint().revision {
 		return r.refusePoint(wire.Code_HISTORY_COMPACTED, "revision %d is not retained", revision)
 	}
-	for _, gap := range r.coverage.gaps {
-		if gap.afterRevision < revision && revision < gap.beforeRevision {
-			return r.refusePoint(wire.Code_HISTORY_COMPACTED,
-				"a restore or a cold start has skipped the revisions between %d and %d",
-				gap.afterRevision, gap.beforeRevision)
-		}
+	if gap, isSkipped := r.findGap(revision); isSkipped {
+		return r.refusePoint(wire.Code_HISTORY_COMPACTED,
+			"a restore or a cold start has skipped the revisions between %d and %d",
+			gap.afterRevision, gap.beforeRevision)
 	}
 	return nil
 }
 
-// resolveTime returns the revision before the first change that is later than timeUnixUs.
+func (r *reader) findGap(revision uint64) (_ revisionGap, isSkipped bool) {
+	for _, gap := range r.coverage.gaps {
+		if gap.afterRevision < revision && revision < gap.beforeRevision {
+			return gap, true
+		}
+	}
+	return revisionGap{}, false
+}
+
+// timeBounds is what the accounts say about the revision at one time.
+type timeBounds struct {
+	// minRevision is that of a change up to the time, and the change after maxRevision is later.
+	minRevision, maxRevision uint64
+	// segmentIDs have changes on both sides of the time.
+	segmentIDs []uint64
+}
+
+// findTimeBounds covers all accounts, so that the revision also serves for other paths than those of the read. If an
+// account has lost a later change, the revision precedes that change, and reads of that account fail.
+func (t *Table) findTimeBounds(timeUnixUs int64, viewRevision uint64) timeBounds {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	bounds := timeBounds{maxRevision: viewRevision}
+	excludeIfLater := func(change moment) {
+		if change.timeUnixUs > timeUnixUs {
+			bounds.maxRevision = min(bounds.maxRevision, change.revision-1)
+		}
+	}
+	for _, a := range t.listAccountsWithPrefix(rootPath) {
+		excludeIfLater(a.dropped)
+		excludeIfLater(a.purgedFile)
+		for _, s := range a.segments {
+			excludeIfLater(s.first)
+			if s.first.timeUnixUs > timeUnixUs || s.first.revision > viewRevision {
+				continue
+			}
+			bounds.minRevision = max(bounds.minRevision, s.first.revision)
+			if s.last.timeUnixUs > timeUnixUs {
+				bounds.segmentIDs = append(bounds.segmentIDs, s.id)
+			}
+		}
+	}
+	return bounds
+}
+
+// resolveTime returns the revision before the first change of any file that is later than timeUnixUs.
 func (r *reader) resolveTime(timeUnixUs int64) (revision uint64, err error) {
 	if timeUnixUs > r.nowUnixUs+maxClockSkew.Microseconds() {
 		return 0, r.refusePoint(wire.Code_INVALID_ARGUMENT, "time %s is in the future", formatTime(timeUnixUs))
 	}
-	revision = r.header.Revision
-	for _, s := range r.coverage.segments {
-		switch {
-		case s.first.revision > r.header.Revision:
-		case s.first.timeUnixUs > timeUnixUs:
-			revision = min(revision, s.first.revision-1)
-		case s.first.revision > revision:
-			return 0, r.refusePoint(wire.Code_INVALID_ARGUMENT,
-				"time %s is ambiguous, because the wall clock stepped back before revision %d; use a revision",
-				formatTime(timeUnixUs), s.first.revision)
-		case s.last.timeUnixUs > timeUnixUs:
-			laterRevision, err := r.findMarkAfter(s.id, timeUnixUs)
-			if err != nil {
-				return 0, err
-			}
-			revision = min(revision, laterRevision-1)
+	bounds, oldest := r.table.findTimeBounds(timeUnixUs, r.header.Revision), r.getOldestPoint()
+	revision = bounds.maxRevision
+	for _, segmentID := range bounds.segmentIDs {
+		laterRevision, err := r.findMarkAfter(segmentID, timeUnixUs)
+		if err != nil {
+			return 0, err
 		}
+		revision = min(revision, laterRevision-1)
 	}
-	if oldest := r.getOldestPoint(); timeUnixUs < oldest.timeUnixUs || revision < oldest.revision {
+	if gap, isSkipped := r.findGap(revision); isSkipped {
+		revision = gap.afterRevision
+	}
+	switch {
+	case timeUnixUs >= oldest.timeUnixUs && revision < bounds.minRevision:
+		return 0, r.refusePoint(wire.Code_INVALID_ARGUMENT,
+			"time %s is ambiguous, because the wall clock stepped back after revision %d; use a revision",
+			formatTime(timeUnixUs), revision)
+	case timeUnixUs < oldest.timeUnixUs || revision < oldest.revision:
 		return 0, r.refusePoint(wire.Code_HISTORY_COMPACTED, "time %s is not retained", formatTime(timeUnixUs))
+	default:
+		return revision, nil
 	}
-	return revision, nil
 }
 
 // findMarkAfter returns the first revision of a segment that is later than timeUnixUs, or else the largest number.

@@ -78,7 +78,7 @@ func (t *Table) purgeChanges(request *wire.PurgeHistory) *wire.Error {
 	if err != nil {
 		return err
 	}
-	now := t.getCurrentMoment()
+	now := t.dateRevision()
 	selected := selection{path: request.Path, hasFile: true, hasChildren: request.Recursive}
 	purged.changedAt, purged.purgedFile = t.header.Clock, now
 	if request.Recursive {

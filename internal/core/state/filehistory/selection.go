@@ -90,9 +90,10 @@ func (t *Table) findCoverage(selections ...selection) (c coverage) {
 	return c
 }
 
-// HasManySegments reports whether a read of the file at path may search more segments than the default retention has.
-func (t *Table) HasManySegments(path string) bool {
-	const usualSegmentCount = 64
+// HasManySegments reports whether a read of the file at path and point may search more segments than the default
+// retention has. A time needs a search in each account.
+func (t *Table) HasManySegments(path string, point *wire.Point) bool {
+	const usualSegmentCount, usualAccountCount = 64, 16
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	segmentCount := 0
@@ -101,5 +102,5 @@ func (t *Table) HasManySegments(path string) bool {
 			segmentCount += len(a.segments)
 		}
 	}
-	return segmentCount > usualSegmentCount
+	return segmentCount > usualSegmentCount || point.GetRevision() == 0 && len(t.accounts) > usualAccountCount
 }

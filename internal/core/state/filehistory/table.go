@@ -81,6 +81,14 @@ func NewTable(tx *txn.Txn, acl *access.RuleTable) *Table {
 
 func (t *Table) getCurrentMoment() moment { return moment{t.tx.Header.Revision, t.header.TimeUnixUs} }
 
+// dateRevision returns the current revision with the time at which it was issued.
+func (t *Table) dateRevision() moment {
+	if h := t.header; h.Revision != t.tx.Header.Revision || h.RevisionTimeUnixUs > h.TimeUnixUs {
+		h.Revision, h.RevisionTimeUnixUs = t.tx.Header.Revision, h.TimeUnixUs
+	}
+	return moment{t.header.Revision, t.header.RevisionTimeUnixUs}
+}
+
 // BeginEntry precedes the commands of body, and starts the history once the state has format 6. previousRevision and
 // wasIdle describe the state before the entry.
 func (t *Table) BeginEntry(body *logwire.Entry, previousRevision uint64, wasIdle bool) {
@@ -192,6 +200,7 @@ func (t *Table) EndEntry() {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.dateRevision()
 	t.evictSegments()
 	t.writeIndexRecords()
 }

@@ -218,6 +218,9 @@ type FileHistory struct {
 	// TimeUnixUs is the time of the current changes. It decreases only when ClockStepCount increases.
 	TimeUnixUs     int64
 	ClockStepCount uint64
+	// Revision is the cell's after the last entry, and was issued at RevisionTimeUnixUs.
+	Revision           uint64
+	RevisionTimeUnixUs int64
 	// Clock measures the ages of changes.
 	Clock time.Duration
 	// The first two count all that have ever existed.
