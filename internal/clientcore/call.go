@@ -232,7 +232,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	c.recordUnansweredWrite(call)
 	if c.isInWriteBacklog(call, now) && !p.config.DisableProbes {
 		c.lateness = max(c.lateness, p.computeLateness(call.sentAt, now))
-		return p.watchBackloggedWrite(call, now)
+		return p.probeWhenQuiet(c, now)
 	}
 	if c != p.active && c.status.GetShedding() && !call.Request.IsLargeWrite() {
 		return call.sentAt + p.roundTrip.getBound() // The gateway says that only it is slow.
@@ -240,7 +240,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	p.recordOverdueCall(call, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime && now >= c.stalledUntil && call.Request.IsLargeWrite() && !p.config.DisableProbes {
-		return p.probeWhenQuiet(c, p.getStallDelay(c), now)
+		return p.probeWhenQuiet(c, now)
 	}
 	if now >= stallTime {
 		if now >= c.stalledUntil {

@@ -182,6 +182,9 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 		p.wakeSilentCalls(now)
 	}
 	if credit := response.GetCredit(); credit != nil {
+		if c.credit.GetHasWriteBacklog() && !credit.HasWriteBacklog {
+			p.wakeCalls(c, now)
+		}
 		c.credit = credit
 	}
 	if sent, found := c.copies[response.GetTag()]; found {

@@ -49,6 +49,7 @@ func TestSmallWriteIsHedgedOnlyAfterTheWriteBacklogOfItsGateway(t *testing.T) {
 	require.Nil(t, write.Response)
 
 	active.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20}
-	f.runFor(keepaliveInterval)
+	active.setStatus(active.status) // A gateway that completes nothing pushes the end of its backlog.
+	f.runFor(3 * stallFactor * minProbeDelay)
 	require.NotNil(t, write.Response)
 }

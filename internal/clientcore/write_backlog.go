@@ -8,12 +8,9 @@ import (
 
 // A client is in a write backlog if its gateway reports one, and its own writes are late there. A probe then costs the
 // gateway about as much as a write, and a hedge waits in the same queue. See journal/write-backlog.md.
-const (
-	// The gateway is probed after it has been quiet for backlogProbeFactor times the latency of a write.
-	backlogProbeFactor = 8
-	// maxBacklogDelay bounds what a backlog adds to the other timeouts.
-	maxBacklogDelay = 2 * time.Second
-)
+//
+// maxBacklogDelay bounds what such a backlog adds to the timeouts.
+const maxBacklogDelay = 2 * time.Second
 
 func isGeneralWrite(call *Call) bool {
 	operation := call.Request.Describe()
@@ -36,16 +33,6 @@ func (c *connection) isInWriteBacklog(call *Call, now time.Duration) bool {
 	return c.hasWriteBacklog() && isGeneralWrite(call) && now >= c.stalledUntil
 }
 
-// watchBackloggedWrite probes the gateway of call when that is due, and returns when to check again.
-func (p *Pool) watchBackloggedWrite(call *Call, now time.Duration) time.Duration {
-	c := call.connection
-	delay := min(max(backlogProbeFactor*c.writes.latency, maxStallDelay), keepaliveInterval)
-	if now >= c.receivedAt+delay {
-		c.writes.latency = max(c.writes.latency, now-call.sentAt) // It extends the timeout of the probe.
-	}
-	return p.probeWhenQuiet(c, delay, now)
-}
-
 // getOverloadDelay returns how much later than usual a gateway with a full link or a write backlog may answer.
 func (c *connection) getOverloadDelay() time.Duration {
 	if c.hasWriteBacklog() {
@@ -63,8 +50,10 @@ func (p *Pool) getRenewalAllowance(c *connection) time.Duration {
 	return 0
 }
 
-// probeWhenQuiet probes c if no frame has arrived for delay, and returns when to check again.
-func (p *Pool) probeWhenQuiet(c *connection, delay, now time.Duration) time.Duration {
+// probeWhenQuiet probes c if no frame has arrived for its stall delay and twice the latency of a write. It returns
+// when to check again.
+func (p *Pool) probeWhenQuiet(c *connection, now time.Duration) time.Duration {
+	delay := max(p.getStallDelay(c), min(2*c.writes.latency, keepaliveInterval))
 	if now < c.receivedAt+delay {
 		return c.receivedAt + delay
 	}

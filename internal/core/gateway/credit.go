@@ -72,8 +72,8 @@ type admission struct {
 	activeCount int
 	// credit is immutable. The clients of a principal whose requests all fit in lightCredit's window get that instead, so
 	// that the connections of another principal do not shrink their windows.
-	credit, lightCredit *wire.Credit
-	writeBacklogUntil   time.Duration
+	credit, lightCredit                 *wire.Credit
+	writeBacklogUntil, writeCompletedAt time.Duration
 	// completions measures the cost of the answered requests of wire.LaneGeneral.
 	completions logbudget.RateMeter
 }
@@ -143,8 +143,11 @@ func (g *Gateway) returnCredit(call *Call, hasResult bool) {
 func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
 	code := response.GetError().GetCode()
 	hasResult := !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN
-	isLate := g.now-call.admittedAt >= writeBacklogLatency
-	if hasResult && isLate && call.lane == wire.LaneGeneral && !call.routed.Request.IsLargeWrite() {
+	if !hasResult || call.lane != wire.LaneGeneral {
+		return
+	}
+	g.writeCompletedAt = g.now
+	if g.now-call.admittedAt >= writeBacklogLatency && !call.routed.Request.IsLargeWrite() {
 		g.writeBacklogUntil = g.now + writeBacklogDuration
 	}
 }
@@ -174,6 +177,9 @@ func (g *Gateway) updateCredit(isNewPeriod bool) {
 	reservedBytes := computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases)))
 	intervalMs := uint32(g.GetSendInterval() / time.Millisecond)
 	hasWriteBacklog := g.now < g.writeBacklogUntil
+	if !hasWriteBacklog && g.credit.GetHasWriteBacklog() && g.unpushedCount == 0 {
+		g.unpushedCount, g.nextPushAt, g.pushSlowdown = len(g.connections), g.now, 1
+	}
 	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes ||
 		intervalMs != g.credit.SendIntervalMs || hasWriteBacklog != g.credit.HasWriteBacklog {
 		g.credit = &wire.Credit{
@@ -209,6 +215,12 @@ func (g *Gateway) getCredit(c *Client) *wire.Credit {
 
 func (g *Gateway) hasOutdatedCredit(c *Client) bool {
 	return c.isConnected && c.sentCredit != g.getCredit(c)
+}
+
+// awaitsEndedBacklog reports whether c expects a backlog to explain the wait of its writes, although none completes.
+func (g *Gateway) awaitsEndedBacklog(c *Client) bool {
+	return c.sentCredit.GetHasWriteBacklog() && c.account.mutationCount > 0 &&
+		g.now >= g.writeCompletedAt+writeBacklogDuration
 }
 
 // maybePushCredit sends a smaller window at once. Any other change waits for the next response.

@@ -223,3 +223,22 @@ func TestWriteBacklogIsReportedOnlyWhileLateWritesComplete(t *testing.T) {
 	require.True(t, completeWriteAfter(time.Second))
 	require.True(t, completeWriteAfter(writeBacklogDuration+ProbePeriod))
 }
+
+func TestEndOfAWriteBacklogIsPushedIfNoWriteCompletes(t *testing.T) {
+	h := newHarness(t, Limits{})
+	c := h.connect()
+	h.isHolding = true
+	c.send(newPut(0, "/file"))
+	h.runFor(2 * writeBacklogLatency)
+	h.isHolding = false
+	h.runUntilIdle()
+	h.runFor(ProbePeriod)
+	c.call(&wire.Request{Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
+	require.True(t, c.credit.HasWriteBacklog)
+
+	h.isHolding = true
+	c.send(newPut(0, "/file"))
+	h.runFor(writeBacklogDuration)
+	h.runFor(ProbePeriod)
+	require.False(t, c.credit.HasWriteBacklog)
+}

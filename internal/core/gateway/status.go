@@ -126,7 +126,7 @@ func (g *Gateway) pushStatus() {
 		spacing := min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
 		g.nextPushAt += spacing * time.Duration(g.pushSlowdown)
 		g.unpushedCount--
-		if c := g.connections[g.unpushedCount]; g.hasOutdatedStatus(c) {
+		if c := g.connections[g.unpushedCount]; g.hasOutdatedStatus(c) || g.awaitsEndedBacklog(c) {
 			g.sendStatus(Origin{Client: c})
 		}
 	}
