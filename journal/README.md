@@ -66,6 +66,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [state-packages](state-packages.md): Each table of the state machine has a package.
 - [one-log](one-log.md): One log is enough for 100,000 workers, and what made applying it cheaper.
 - [history-interfaces](history-interfaces.md): One revert serves all interfaces, and two fixed revisions make it repeatable.
+- [file-history](file-history.md): Replaced contents lie in segments of their directory, and the flush copies them there.
 - [lock-history](lock-history.md): The lock history in hashed buckets, where an event costs no lookup.
 - [log-cost](log-cost.md): What every member pays to apply and flush the log, and what each change gained.
 

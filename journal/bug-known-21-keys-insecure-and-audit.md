@@ -27,3 +27,5 @@ whose record is only in memory. A local file that is synced before the response 
 and is lost with the machine. The remaining design is an [audit log in the replicated
 state](audit-log.md), which needs a new stored format and interface, and was not built.
 `TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash` is the expected failure.
+
+The [administrative history](file-history.md) has since replicated the records of changes, so a crash no longer loses them.
