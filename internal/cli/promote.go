@@ -19,9 +19,9 @@ type promotionReport struct {
 	Generation uint64   `json:"generation"`
 	Primary    string   `json:"primary"`
 	Voters     []string `json:"voters"`
-	// Revision and Time describe the last state of the replaced cell that the new cell has.
+	// Revision and Time describe the last state of the replaced cell that the new cell has. Format 5 has no time.
 	Revision apijson.Uint64 `json:"revision"`
-	Time     time.Time      `json:"time"`
+	Time     time.Time      `json:"time,omitzero"`
 	Planned  bool           `json:"planned"`
 }
 
@@ -97,7 +97,12 @@ func printPromotion(i *invocation, result promotion.Result) error {
 	status := apijson.NewReplicaStatus(&wire.Response{Result: &wire.Response_Status{Status: result.Status}})
 	report := promotionReport{
 		CellID: status.CellID, Generation: status.Generation, Primary: status.Primary,
-		Revision: apijson.Uint64(plan.Revision), Time: time.UnixMicro(plan.TimeUnixUs).UTC(), Planned: plan.IsPlanned,
+		Revision: apijson.Uint64(plan.Revision), Planned: plan.IsPlanned,
+	}
+	var timeText string
+	if plan.TimeUnixUs != 0 {
+		report.Time = time.UnixMicro(plan.TimeUnixUs).UTC()
+		timeText = ", as of " + report.Time.Format("2006-01-02T15:04:05.000Z07:00")
 	}
 	for _, voter := range plan.Members {
 		report.Voters = append(report.Voters, voter.Name)
@@ -112,8 +117,7 @@ func printPromotion(i *invocation, result promotion.Result) error {
 		if report.Planned {
 			loss = "No write is lost."
 		}
-		i.printLine("The last revision of the replaced cell is %d, as of %s. %s",
-			report.Revision, report.Time.Format("2006-01-02T15:04:05.000Z07:00"), loss)
+		i.printLine("The last revision of the replaced cell is %d%s. %s", report.Revision, timeText, loss)
 		i.printLine("The generation is %d. Record it for --after-generation.", report.Generation)
 	})
 }

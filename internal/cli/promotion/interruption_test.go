@@ -1,6 +1,7 @@
 package promotion_test
 
 import (
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/cli/promotion"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
@@ -92,19 +94,32 @@ func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
 	})
 }
 
-func TestLossOfTheLastUnrestoredMemberIsExplained(t *testing.T) {
+func TestRestoredMembersFormACellAfterTheLossOfTheLastUnrestoredOne(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
+		f.putAndReplicate("/file", "content")
 		stopAll(f.Replicas)
 		time.Sleep(wire.PromotionSilence)
 		f.interruptPromotion(f.newOptions(f.Standbys), 5)
+		var restored members
+		peers := map[string]string{}
 		for _, standby := range f.Standbys {
-			if f.getStatus(standby).Promotion.Index == 0 {
+			if f.getStatus(standby).Promotion.Index != 0 {
+				restored, peers[standby.Name] = append(restored, standby), standby.Peers[standby.Name]
+			} else {
 				standby.Stop()
 				replaceDisk(standby, disktest.NewFS())
 				standby.Start()
 			}
 		}
 		f.requireRefusal(f.newPlannedOptions(f.Standbys), "already promoted without --planned")
-		f.requireRefusal(f.newOptions(f.Standbys), "run `lockcell backup extract`")
+		f.requireRefusal(f.newOptions(f.Standbys), "restart the other members with --role voter")
+
+		stopAll(restored)
+		for _, member := range restored {
+			member.Role, member.Peers = server.RoleVoter, maps.Clone(peers)
+		}
+		startAll(restored)
+		celltest.WaitUntil(f.t, func() error { return restored[0].InitializeCell(celltest.NewContext(f.t)) })
+		f.requireContent("/file", "content")
 	})
 }

@@ -213,8 +213,9 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 			return source.Standby != nil && source.AppliedIndex == plan.Index
 		}) && (m.AppliedIndex == 0 && m.Role == wire.RoleStandby || m.AppliedIndex > plan.Index):
 			return nil, r.reportObstacle("%s no longer has the state at index %d to which %s is promoted. If the old "+
-				"cell serves, restart %[3]s with an empty data directory. Otherwise run `lockcell backup extract` on "+
-				"the data of %[3]s, and restore that file on all members", m.Name, plan.Index, restored.Name)
+				"cell serves, restart %[3]s with an empty data directory. Otherwise restart the other members "+
+				"with --role voter and only those in --peers, and run `lockcell init` and `lockcell member add`",
+				m.Name, plan.Index, restored.Name)
 		case m.Promotion.HasMembersOf(plan):
 			return nil, r.sendStep(ctx, []member{m}, wire.Promote_RESTORE, plan)
 		default:

@@ -170,7 +170,7 @@ func decodeIdentity(stored []byte) (*peerwire.Identity, error) {
 // applyGenesis gives a founding member the first entry of the cell. Later members get it in a snapshot.
 func applyGenesis(machine *state.Machine, identity *peerwire.Identity) error {
 	genesis := identity.Genesis
-	if machine.Position().Index != 0 ||
+	if genesis == nil || machine.Position().Index != 0 ||
 		consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}

@@ -40,6 +40,13 @@ func TestExtractOfADisputedStateNeedsAConfirmation(t *testing.T) {
 	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), true, t.Errorf))
 }
 
+func TestExtractRefusesARestoredDirectoryWithoutACell(t *testing.T) {
+	path := t.TempDir()
+	_, err := Restore(bytes.NewReader(createBackup(t, 1)), path, RestoreOptions{})
+	require.NoError(t, err)
+	require.ErrorContains(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, t.Errorf), "no state of a cell")
+}
+
 func TestDifferentStatesAtOneLogPositionAreNotChosenByChance(t *testing.T) {
 	var summaries []Summary
 	for _, fileCount := range []int{1, 1, 2} {
