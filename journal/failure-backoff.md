@@ -41,6 +41,9 @@ In other traced cases a repaired worker waits up to a minute until its last repo
 | After its backoff a worker has one shard for 30 s. Before, that shard proved it at its grant | 65,554 |
 | A crash loop is recognized by a session that never renewed, and its new sessions are the last receivers | 62,255 |
 
+**The planner's time** has not changed. In `BenchmarkLargeGroup` the first assignment, 20 idle seconds and the preparations after a crash took 3.2, 0.14 and 1.15 s before, and 2.8, 0.14 and 1.09 s after, in one run each.
+On a real cell, an idle group of 1,000,000 shards and 60,000 workers cost the primary 0.017 cores for the planner and 0.003 for the counts, in a profile of 15 s.
+
 ## The known issues
 
 | Issue | Result |
