@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,14 @@ const (
 	targetSliceDuration = 6 * time.Millisecond
 	// A second slice follows an unapplied one after slicePeriod, so a slow commit does not leave the appliers idle.
 	slicePeriod = 2 * targetSliceDuration
+	// maxTimelyBudgetCount bounds the slices of a backlog that is not late.
+	maxTimelyBudgetCount = 8
+
+	// The time of a takeover is a promise, so its lateness overrides the pacing. The pause shrinks to nothing at
+	// maxPausedLateness. For each second of lateness, the slices have at least one budget in each lateBudgetInterval.
+	// A budget moves 200 shards, so the shards of a third of a million are 2 s late at most, if the appliers keep up.
+	maxPausedLateness  = 2 * time.Second
+	lateBudgetInterval = 4 * time.Millisecond
 )
 
 // slicePacer decides which entries perform a slice of the state machine's due work. Entries can commit
@@ -61,8 +70,8 @@ func (p *slicePacer) getNextSliceTime() time.Duration {
 // sliceSizer enlarges the slices while a backlog lasts. Each slice waits for a commit and for the backups, so small
 // ones leave the appliers idle for most of the time.
 type sliceSizer struct {
-	// extraBudgets is logwire.Entry.ExtraExpiryBudgets.
-	extraBudgets uint32
+	// extraBudgets is the least logwire.Entry.ExtraExpiryBudgets. The latest slice has proposedBudgets.
+	extraBudgets, proposedBudgets uint32
 	// The slice at index was committed at committedAt. isApplying is set until the primary has applied it.
 	index       uint64
 	committedAt time.Duration
@@ -78,12 +87,36 @@ func (s *sliceSizer) recordProgress(now time.Duration, sliceIndex uint64, applie
 		return
 	}
 	s.isApplying = false
-	budgetCount := int64(1 + s.extraBudgets)
+	budgetCount := int64(1 + max(s.extraBudgets, s.proposedBudgets))
 	fittingCount := budgetCount * int64(targetSliceDuration) / int64(max(now-s.committedAt, 1))
 	if !applied.HasDueWork {
 		fittingCount = 1
 	}
-	s.extraBudgets = uint32(min(max(fittingCount, 1), budgetCount+1, 1+state.MaxExtraExpiryBudgets) - 1)
+	s.extraBudgets = uint32(min(max(fittingCount, 1), budgetCount+1, maxTimelyBudgetCount) - 1)
+}
+
+// latenessMeter measures for how long the locks of an expired session have awaited their release.
+type latenessMeter struct {
+	// expiredAt is on the lease clock, and is 0 without such a session.
+	expiredAt, lateness time.Duration
+}
+
+func (m *latenessMeter) recordProgress(applied state.Position) {
+	switch {
+	case !applied.IsRemovingLargeSession:
+		m.expiredAt = applied.ExpiredAt
+	case m.expiredAt == 0: // The state keeps no deadline of a session whose removal has begun.
+		m.expiredAt = cmp.Or(applied.ExpiredAt, applied.LeaseClock)
+	}
+	m.lateness = applied.LeaseClock - cmp.Or(m.expiredAt, applied.LeaseClock)
+}
+
+// getExtraExpiryBudgets returns logwire.Entry.ExtraExpiryBudgets for a slice that is proposed now. The least rate of
+// late work depends neither on the latency of a commit, nor on stalls of the primary, which shrink the sizer's slices.
+func (p *Proposer) getExtraExpiryBudgets() uint32 {
+	elapsed := min(p.now-p.term.pacer.proposedAt, idleStampInterval)
+	lateCount := float64(elapsed) / float64(lateBudgetInterval) * p.term.expiries.lateness.Seconds()
+	return max(p.term.sizer.extraBudgets, uint32(min(lateCount, state.MaxExtraExpiryBudgets)))
 }
 
 func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
@@ -94,13 +127,14 @@ func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
 }
 
 // GetBulkPause returns the time by which the primary delays each slice of due work and each command of the planner.
-// That is the mean lag of the appliers for which the clients wait, so the bulk work slows to their rate.
-// See journal/mass-takeover.md.
+// That is the mean lag of the appliers for which the clients wait, so the bulk work slows to their rate,
+// unless takeovers are late. See journal/mass-takeover.md.
 func (p *Proposer) GetBulkPause() time.Duration {
 	if p.term == nil || defect.IsEnabled(defect.OmitBulkPause) {
 		return 0
 	}
-	return p.term.loads.getMeanApplyLag()
+	fraction := max(1-p.term.expiries.lateness.Seconds()/maxPausedLateness.Seconds(), 0)
+	return time.Duration(fraction * float64(p.term.loads.getMeanApplyLag()))
 }
 
 func (p *Proposer) getNextSliceTime() time.Duration {

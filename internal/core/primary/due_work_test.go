@@ -67,6 +67,30 @@ func TestBulkPauseIsTheMeanApplyLagOfTheConnections(t *testing.T) {
 	require.Zero(t, reportLag(3, 100, 0))
 }
 
+func TestLatenessOfTakeoversOverridesThePauseAndTheSizer(t *testing.T) {
+	p := &Proposer{term: newTermState(2, 0, budget.Estimate{}), now: 20 * time.Millisecond}
+	load := memberLoad{connectionCount: 1}
+	load.gateways.AddApplyLag(1, time.Minute)
+	p.term.loads.record(loadReport{memberLoad: load})
+	for _, step := range []struct {
+		applied         state.Position
+		expectedPause   time.Duration
+		expectedBudgets uint32
+	}{
+		{state.Position{LeaseClock: 20 * time.Second}, 40 * time.Millisecond, 0},
+		{state.Position{LeaseClock: 20500 * time.Millisecond, ExpiredAt: 20 * time.Second}, 30 * time.Millisecond, 2},
+		{state.Position{LeaseClock: 22 * time.Second, IsRemovingLargeSession: true}, 0, 10},
+		{state.Position{LeaseClock: time.Minute, IsRemovingLargeSession: true}, 0, state.MaxExtraExpiryBudgets},
+		{state.Position{LeaseClock: time.Minute, HasDueWork: true}, 40 * time.Millisecond, 0},
+		{state.Position{LeaseClock: 70 * time.Second, IsRemovingLargeSession: true}, 40 * time.Millisecond, 0},
+		{state.Position{LeaseClock: 71 * time.Second, IsRemovingLargeSession: true}, 20 * time.Millisecond, 5},
+	} {
+		p.term.expiries.recordProgress(step.applied)
+		require.Equal(t, step.expectedPause, p.GetBulkPause(), "%+v", step.applied)
+		require.Equal(t, step.expectedBudgets, p.getExtraExpiryBudgets(), "%+v", step.applied)
+	}
+}
+
 func TestSlicesGrowToTheirTargetDurationWhileABacklogLasts(t *testing.T) {
 	var sizer sliceSizer
 	var now time.Duration
@@ -82,7 +106,7 @@ func TestSlicesGrowToTheirTargetDurationWhileABacklogLasts(t *testing.T) {
 	}
 	require.EqualValues(t, 1, applySlices(1, targetSliceDuration/4, true))
 	require.EqualValues(t, 3, applySlices(20, targetSliceDuration/4, true))
-	require.EqualValues(t, state.MaxExtraExpiryBudgets, applySlices(20, 0, true))
+	require.EqualValues(t, maxTimelyBudgetCount-1, applySlices(20, 0, true))
 	require.Zero(t, applySlices(1, 2*targetSliceDuration, true))
 	require.Positive(t, applySlices(20, 0, true))
 	require.Zero(t, applySlices(1, 0, false))

@@ -51,6 +51,7 @@ func (p *Proposer) Propose(isWithheld bool) {
 	term.admission.recordProgress(p.now, p.getFastestAppliedIndex())
 	majorityIndex := p.node.GetMajorityValue(p.getAppliedIndex)
 	term.pacer.recordProgress(p.now, p.node.CommitIndex(), p.position.Index, majorityIndex)
+	term.expiries.recordProgress(*p.position)
 	term.sizer.recordProgress(p.now, term.pacer.lastCommittedIndex, *p.position)
 	if isWithheld {
 		return
@@ -76,6 +77,7 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 	p.detectOutage()
 	term.clock.recordSeal(p.position.SealedBy != "", p.now)
 	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
+	extraBudgets := p.getExtraExpiryBudgets()
 	upgradeFormat, memberChanges := p.getUpgradeFormat(), p.ListUnrecordedMemberChanges()
 	term.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{
 		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
@@ -83,7 +85,7 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),
 		MaxFileHistoryBytes: p.diskPressure.computeMaxHistoryBytes(p.node.GetMajorityValue),
 		MemberChanges:       memberChanges,
-		DropsHistories:      p.takeHistoryDrop(), ExtraExpiryBudgets: term.sizer.extraBudgets,
+		DropsHistories:      p.takeHistoryDrop(), ExtraExpiryBudgets: extraBudgets,
 	})
 	for class, taken := range selected {
 		for _, batch := range term.admission.queues[class].batches[:taken.count] {
@@ -104,6 +106,7 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 		term.batchesDueAt = p.now + idleStampInterval
 	}
 	if p.isSliceAllowed() {
+		term.sizer.proposedBudgets = extraBudgets
 		term.pacer.recordSlice(p.now, p.node.CommitIndex()+p.node.CountUncommitted())
 	}
 	if term.clock.extendLeases {

@@ -49,11 +49,12 @@ type termState struct {
 	buffer       []byte
 	proposedAt   time.Duration
 
-	clock   leaseClock
-	pacer   slicePacer
-	sizer   sliceSizer
-	credit  creditGranter
-	upgrade formatUpgrade
+	clock    leaseClock
+	pacer    slicePacer
+	expiries latenessMeter
+	sizer    sliceSizer
+	credit   creditGranter
+	upgrade  formatUpgrade
 	// proposedMembershipVersion is that of the last change of a member that an entry of this term has.
 	proposedMembershipVersion uint64
 	loads                     loadTable

@@ -15,7 +15,7 @@ import (
 const smallStepRecordCount = 2 * results.SpareResultSlots
 
 // MaxExtraExpiryBudgets bounds logwire.Entry.ExtraExpiryBudgets. It is part of the state format.
-const MaxExtraExpiryBudgets = 7
+const MaxExtraExpiryBudgets = 31
 
 // hasCloseBudget leaves a large session to an entry with an expiry batch, because the primary paces only those.
 func (m *Machine) hasCloseBudget(closed *sessions.Session) bool {
@@ -68,6 +68,14 @@ func (m *Machine) performSteps(
 		m.tx.Work.BeginStep(m.tx.Bounds.MaxWorkPerStep)
 		performStep(due)
 	}
+}
+
+// describeRemovals sets the fields from which the primary learns how late the takeovers are.
+func (m *Machine) describeRemovals(position *Position) {
+	if due := m.sessions.FindDue(); due != slab.None {
+		position.ExpiredAt = m.sessions.Get(due).Deadline
+	}
+	position.IsRemovingLargeSession = m.sessions.IsRemovingLargeSession()
 }
 
 func (m *Machine) hasDueExpiry() bool {

@@ -301,6 +301,9 @@ func (m *Machine) commit() {
 func (m *Machine) publishPosition() {
 	committed := &committedState{header: m.tx.Header, position: m.tx.GetPosition()}
 	committed.position.HasDueWork = m.hasDueExpiry() && !m.isSealed()
+	if committed.position.HasDueWork {
+		m.describeRemovals(&committed.position)
+	}
 	committed.position.SubscriberSummary = m.GetSubscribers().SubscriberSummary
 	m.committed.Store(committed)
 }

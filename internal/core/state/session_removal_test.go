@@ -201,7 +201,7 @@ func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
 }
 
 func TestExtraExpiryBudgetsEnlargeASliceFromFormat6On(t *testing.T) {
-	const sessionCount, sessionsPerBudget = 100, 4
+	const sessionCount, sessionsPerBudget = 200, 4
 	for _, test := range []struct {
 		format, extraBudgets uint32
 		expectedBudgetCount  int

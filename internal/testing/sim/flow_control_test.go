@@ -51,6 +51,7 @@ var flowScenarios = []flowScenario{
 	{"uniformly slow gateways", runUniformlySlowMembers, nil},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"mass expiry with slow gateways", runMassExpiryWithSlowGateways, []defect.Name{defect.OmitBulkPause}},
+	{"mass expiry with slow voters", runMassExpiryWithSlowVoters, nil},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},
 	{"write flood of one principal", runFloodOfOnePrincipal(wire.ClassMutation), []defect.Name{defect.OmitPrincipalShares}},
 	{"read flood of one principal", runFloodOfOnePrincipal(wire.ClassRead), nil},

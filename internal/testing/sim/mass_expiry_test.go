@@ -31,6 +31,11 @@ func (s *simulation) crashSessionsWithFiles(fileCount int) {
 	}
 }
 
+func (s *simulation) readUsage() *wire.Usage {
+	request := &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}
+	return s.findPrimary().process.machine.Read(request, nil).GetUsage()
+}
+
 // One ephemeral file stands for 20 shards of a crashed worker. The gateways need three times as long for it as the
 // voters, whose pace would therefore build a backlog in front of every client.
 func runMassExpiryWithSlowGateways(s *simulation) {
@@ -48,15 +53,37 @@ func runMassExpiryWithSlowGateways(s *simulation) {
 	for _, h := range s.gateways {
 		h.eventApplyTime = gatewayEventTime
 	}
-	countFiles := func() uint64 {
-		request := &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}
-		return s.findPrimary().process.machine.Read(request, nil).GetUsage().FileCount
-	}
-	for countFiles() >= fileCount {
+	for s.readUsage().FileCount >= fileCount {
 		s.runFor(10 * time.Millisecond)
 	}
 	_, p99 := f.measure(fileCount * gatewayEventTime * 3 / 2)
 	s.requireWithin(150*time.Millisecond, p99, "the p99 during the removal")
-	s.requireTrue(countFiles() == 1, "the removal has used at least two thirds of the gateways' appliers")
+	s.requireTrue(s.readUsage().FileCount == 1, "the removal has used at least two thirds of the gateways' appliers")
 	s.requireNever(stateJeopardy)
+}
+
+// Each slice has a slow commit, and a stall of the applier that makes it seem large, as on hosts with much steal. The
+// locks need 300 budgets, as 60,000 shards do.
+func runMassExpiryWithSlowVoters(s *simulation) {
+	const sessionCount, locksPerSession = 15, 40
+	chosen := newFleetSettings(0, referenceWorkerCount)
+	chosen.writeLatency, chosen.applyLatency = 10*time.Millisecond, 15*time.Millisecond
+	chosen.bounds.ExpiryWorkPerEntry, chosen.bounds.WorkPerStep = 8, 8
+	s.startHealthyCell(chosen)
+	var owners []*client
+	for range sessionCount {
+		owner := s.addClientWithSession(wire.DefaultSessionLease)
+		for index := range locksPerSession {
+			request := newAcquireRequest(owner.session.id, fmt.Sprint("/locks/", len(owners), "/", index), false)
+			owner.startSessionCall(request, progressTimeout, func(*operation) {})
+		}
+		owners = append(owners, owner)
+	}
+	s.waitUntil("all locks are held", func() bool { return s.readUsage().LockClaimCount == sessionCount*locksPerSession })
+	for _, owner := range owners {
+		owner.crash()
+	}
+	s.runFor(maxTakeoverTime)
+	heldCount := s.readUsage().LockClaimCount
+	s.requireTrue(heldCount == 0, fmt.Sprintf("all locks are released, but %d are held", heldCount))
 }

@@ -3,7 +3,6 @@ package sessions
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/rookline/lockcell/internal/core/state/codec"
 	"github.com/rookline/lockcell/internal/core/state/slab"
@@ -112,7 +111,7 @@ func (l *Loader) LoadEndedSessions() (ids []uint64, err error) {
 			return NewAbsentSessionError(id)
 		}
 		s.endCause = uint8(record.ReadNumber())
-		l.removalOrder.Add(slab.Timer{Deadline: time.Duration(record.ReadNumber()), ID: id, Target: found})
+		l.queueRemoval(found, int(record.ReadNumber()))
 		ids = append(ids, id)
 		return record.GetError("ended session")
 	})

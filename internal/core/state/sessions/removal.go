@@ -9,6 +9,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// minLargeRecordCount exceeds the records of the sessions that a backlog defers because nobody awaits their few locks.
+const minLargeRecordCount = 25
+
 // CountRecords returns the number of claims, ephemeral files and results of s.
 func (s *Session) CountRecords() int {
 	return int(s.ClaimCount) + int(s.EphemeralFileCount) + int(s.ResultCount)
@@ -58,11 +61,24 @@ func (t *Table) DeferRemoval(r slab.Reference) {
 	t.key = codec.BuildNumberKey(t.key, codec.KindEndedSession, s.ID)
 	t.value = codec.AppendNumbers(t.value[:0], uint64(s.endCause), uint64(s.CountRecords()))
 	t.tx.Writes.Replace(t.key, t.value, codec.AbsentRecord)
-	t.removalOrder.Add(slab.Timer{Deadline: time.Duration(s.CountRecords()), ID: s.ID, Target: r})
+	t.queueRemoval(r, s.CountRecords())
 }
+
+// queueRemoval takes the number of records that the session r had when its removal was deferred.
+func (t *Table) queueRemoval(r slab.Reference, recordCount int) {
+	s := t.Get(r)
+	t.removalOrder.Add(slab.Timer{Deadline: time.Duration(recordCount), ID: s.ID, Target: r})
+	if recordCount >= minLargeRecordCount && s.GetEndCause() != wire.Event_SESSION_CLOSED {
+		t.largeExpiredIDs[s.ID] = true
+	}
+}
+
+// IsRemovingLargeSession reports whether the removal of an expired session with many records is deferred.
+func (t *Table) IsRemovingLargeSession() bool { return len(t.largeExpiredIDs) > 0 }
 
 // EndDeferredRemoval deletes the record that DeferRemoval has stored for s.
 func (t *Table) EndDeferredRemoval(s *Session) {
+	delete(t.largeExpiredIDs, s.ID)
 	t.key = codec.BuildNumberKey(t.key, codec.KindEndedSession, s.ID)
 	t.tx.Writes.Delete(t.key)
 }

@@ -82,7 +82,9 @@ type Table struct {
 	// place of a deadline. The smallest session goes first, so that an ordinary one does not wait for those at the
 	// limits.
 	removalOrder slab.TimerHeap
-	renewals     renewalLog
+	// largeExpiredIDs has the large sessions among those, unless they were closed.
+	largeExpiredIDs map[uint64]bool
+	renewals        renewalLog
 
 	// The remaining fields are scratch space.
 	key, value []byte
@@ -92,7 +94,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(tx *txn.Txn, quotas *access.QuotaTable) *Table {
-	return &Table{tx: tx, quotas: quotas, principals: map[string]*sharedPrincipal{}}
+	return &Table{tx: tx, quotas: quotas, principals: map[string]*sharedPrincipal{}, largeExpiredIDs: map[uint64]bool{}}
 }
 
 // Get returns the session r, which stays at one address until its removal.

@@ -28,6 +28,10 @@ type Position struct {
 	NeedsClock bool
 	// HasDueWork is true if the last entry left expirations to the next. ReadPosition does not set it.
 	HasDueWork bool
+	// ExpiredAt is 0, or the deadline of the first expired session whose removal has not begun.
+	// IsRemovingLargeSession says that the removal of an expired session with many records has begun.
+	ExpiredAt              time.Duration
+	IsRemovingLargeSession bool
 	// SubscriberCount is the number of registrations.
 	SubscriberCount uint64
 	// RecordedMembershipVersion is that of the last change of a member in the administrative history.
