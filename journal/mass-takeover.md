@@ -51,7 +51,7 @@ The simulation chose the gain. Its six gateways need three times as long as the 
 | **All of it**, up to 50 ms | 2 | 81-107 |
 | Twice, up to 50 ms | 2 | 70-86 |
 
-The limit of 40 ms keeps P5: a few gateways that cannot keep up add only their part of it, and if all are late, a slice still follows every 52 ms. With one slow backup and no gateways, the
+With the limit of 40 ms, a few gateways that cannot keep up add only their part of it. With one slow backup and no gateways, the
 worst p99 was 161 ms before and 132-135 after, until that backup had shed its clients. A slow backup without clients now delays no slice. Once it is 400 ms behind it counts as lagging, and
 loses the next election to the majority, for which every third slice still waits.
 
@@ -60,6 +60,24 @@ Rejected without building them:
 - **A window of unapplied slices** adapts by itself, but its size must follow the round trip through the tree, and every member would acknowledge every slice.
 - **The median of the shedding delays** is 700 ms old by design, and a takeover lasts about 4 s.
 - **No weight for a member that sheds.** When all gateways slow down together, all of them shed until the median has followed, and nothing would be paced.
+
+## The first run on separate machines broke P5
+
+With the changes above, the slow drill had a p99 of 251 ms in one run, against 649 and 476 before. Five 8-core voters and 24 gateways then ran both drills once, on contended hosts:
+
+| Drill | p99, ms | Last takeover, s | Violations of P5 |
+|---|---|---|---|
+| `zone-loss` | 1,983, from 6,738 | 23.6, from 25.7 | 159,875, from 44,085. No session was lost |
+| `shard-recovery` | 93 in the first assignment and 107 in the recovery, from 251 and 584 | 19.5, from 14.6 | 99,461, from none |
+
+I had expected the limit of 40 ms to keep P5. In both runs the preparations were in time, but the expiry moved only 30,000 shards a second, while a gateway's applier used half of a core.
+The primary lost 1 to 2.6 of its cores to steal. It sizes the slices by its wall time, so its stalls probably kept them at one or two budgets, and each also waited for a slow commit and the pause.
+
+The lateness of the oldest expired session now overrides all of that. The slices get at least 250 budgets a second for each second of lateness, up to 32 in one slice, and the pause shrinks to nothing at 2 s.
+A third of a million shards expire at about 490 budgets a second for 4 s, so the last are 1.9 s late by calculation. In the scenario "mass expiry with slow voters", two thirds of the locks were still held after 14 s,
+and now none is. With no pause from 1 s on, the scenario with slow gateways had a p99 of 162 ms instead of 95.
+
+A limit of 1,024 preparations in a command would shorten the longest entry of a slow gateway, which was 69 ms. It was dropped, because the preparations would then be late at the same pause.
 
 ## The sessions that were lost while the workers stopped
 
@@ -75,7 +93,12 @@ A real fleet has the same remedy, `WithMaxShardsPerWorker`.
 My first guess was that renewals waited behind closes in the cell. They did not in that run, but they could have: the window of a gateway's releases counted requests, so it admitted 25,000 shards, and
 24 gateways could put seconds of work in front of a renewal. It now counts shards, and admits about 1,000.
 
-The three transfers of the primary role in those runs all left a voter with a `cpu_slowdown` of 1.7 to 2.5, and none was during a takeover. That is the rule of [primary-placement](primary-placement.md).
+## The primary role, and watches
+
+All seven transfers of the role in the runs with these logs left a voter with a `cpu_slowdown` of 1.7 to 2.5, which is the rule of [primary-placement](primary-placement.md) for steal. Two were during a takeover.
+No local run had one.
+
+250,000 watches on 1,000 clients and five voters opened in 1.2, 1.2 and 1.3 s on 12 cores. On two shared cores they took 10 s to over 50 s, probably because their 50,000 progress notifications a second fill those.
 
 ## Not built
 
