@@ -49,3 +49,7 @@ so the existing scheduler and its budget dial the next one of the zone. Without 
 | Sheds for one second in three | 33% before; 2% | 4.8 |
 
 The avoidance first ended on time even if the member was still shedding. Clients then preferred a second shedding member, and 6% of them used one at any time.
+
+A client that a stall of 100 ms had shed learned of its end only from the push of the status, which took 2.8 s for all connections. That push now spends no time on the connections that have the current status.
+
+On separate machines, 6.9% of the large fleet's operations then crossed zones, against 12-34% before. That run preceded the faster push.

@@ -14,6 +14,8 @@ type shedSelector struct {
 	shedFraction float64
 	// pushedShedFraction is the fraction at the start of the latest push of the status.
 	pushedShedFraction float64
+	// pushesOnlyShedding lets the push pass current connections without a delay. After a short stall, few have been shed.
+	pushesOnlyShedding bool
 	// lastShedThreshold is that of the latest connection.
 	lastShedThreshold float64
 	// sheddingStatus is immutable, and equals statusPublisher.status apart from Shedding.
@@ -36,7 +38,7 @@ func (s *shedSelector) deriveSheddingStatus(status *wire.GatewayStatus) {
 func (g *Gateway) SetShedFraction(fraction float64) {
 	g.shedFraction = fraction
 	if fraction != g.pushedShedFraction && g.unpushedCount == 0 {
-		g.pushedShedFraction = fraction
+		g.pushedShedFraction, g.pushesOnlyShedding = fraction, true
 		g.pushSlowdown, g.unpushedCount, g.nextPushAt = rolePushSlowdown, len(g.connections), g.now
 	}
 }

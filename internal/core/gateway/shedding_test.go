@@ -28,3 +28,22 @@ func TestChangeOfTheShedFractionMovesOnlyTheDifference(t *testing.T) {
 	require.Len(t, listShedClients(1), 200)
 	require.Empty(t, listShedClients(0))
 }
+
+func TestClientsLearnOfTheEndOfAShortStallSoon(t *testing.T) {
+	const clientCount, activeCount = 1000, 100
+	h := newHarness(t, Limits{})
+	for range clientCount {
+		h.connect()
+	}
+	h.SetShedFraction(1)
+	for _, c := range h.clients[:activeCount] {
+		c.call(newGet("/file"))
+	}
+	for range 70 {
+		h.SetShedFraction(0)
+		h.runFor(statusPushDuration / 70)
+	}
+	for _, c := range h.clients {
+		require.False(t, c.sentStatus.Shedding)
+	}
+}

@@ -83,6 +83,7 @@ func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 			g.pushSlowdown = rolePushSlowdown
 		}
 		g.status, g.unpushedCount, g.nextPushAt = status, len(g.connections), g.now
+		g.pushesOnlyShedding = false
 		g.deriveSheddingStatus(status)
 		g.trackOutage()
 	}
@@ -124,11 +125,13 @@ func (g *Gateway) pushStatus() {
 	connectionCount := time.Duration(len(g.connections))
 	for stepCount := 0; stepCount < maxStepsPerRound && g.unpushedCount > 0 && g.nextPushAt <= g.now; stepCount++ {
 		spacing := min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
-		g.nextPushAt += spacing * time.Duration(g.pushSlowdown)
 		g.unpushedCount--
 		if c := g.connections[g.unpushedCount]; g.hasOutdatedStatus(c) || g.awaitsEndedBacklog(c) {
 			g.sendStatus(Origin{Client: c})
+		} else if g.pushesOnlyShedding {
+			continue
 		}
+		g.nextPushAt += spacing * time.Duration(g.pushSlowdown)
 	}
 }
 
