@@ -101,3 +101,20 @@ Without faults, BBR delayed over 1% of the writes by up to 170 ms, and no read. 
 CUBIC was slower under kills, probably because it closes the window of a quiet connection again; `tcp_slow_start_after_idle` was on. Neither met both targets, so the members select neither.
 
 The figures of `slow-member` are those of all operations. On a busy machine they show that the role moves, and little about the latency.
+
+## Later runs
+
+These had 2,000 workers on six cores, and `slow-member` measured for 8 s. Each figure is the p99 of all operations in one run, in ms.
+
+| Drill | Result |
+|---|---|
+| `packet-loss`: no faults; 8 kills | 46; 47 |
+| A backup with half of its CPU; 5% loss; 20 ms of delay | 10 to 11; 11 to 12; 13 to 19 |
+| A gateway with half of its CPU | 39 to 28 |
+| The primary with half of its CPU | 14 to 12 |
+| The primary with 5% loss | **14 to 91** |
+
+In the last run the transfer came after 6.6 s, because ten probes a second often miss a loss of 5%. Some of the successor's clients then moved to the former primary, which had had no load with which to
+measure its delay. It now sheds all clients at the transfer. In the simulator, with half of the CPU, that lowered the p99 of the following second from 44-51 ms to 13.
+
+With steal on all machines, the role moved twice in 25 s, once to a voter with a higher latency. Steal alone now starts a transfer only from a ratio of 1.9, and still decides elections from 1.6.

@@ -34,3 +34,13 @@ After a silent failure, the voters of the other region lack the last entries, an
 That lowered the median first commit from 58 to 29 ms.
 
 A primary in the third region left it before the clients had connected, and so for the second region half of the time. The backoff then delayed the next transfer by 34 s. It no longer applies after a transfer that has halved the latency.
+
+## Results
+
+| `regions`, without a master lease | Before | Now | Target |
+|---|---|---|---|
+| No faults, 3,000 workers | 142, 177 | 40 | 55 |
+| 12 kills, 4,000 workers | 160 with only the changes without faults | 144; 141 with BBR throughout | 150 |
+| A silent primary | 294 and 318, with 12 faults and 4,000 workers | 213, with 20 faults and 3,000 workers | 250 |
+
+The first silent failure takes 180 ms to detect instead of 60, so short runs have a higher p99. Six runs on six cores each, two at a time, were void: their generators lagged by 19-72 ms.

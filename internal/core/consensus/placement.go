@@ -67,6 +67,9 @@ func (l *location) recordHeartbeat(idleDelay, now time.Duration) {
 // SetCPUSlowdown sets placement.Estimate.CPUSlowdown.
 func (n *Node) SetCPUSlowdown(slowdown float32) { n.location.survey.CPUSlowdown = slowdown }
 
+// WasSlowPrimary reports whether this voter has recently transferred its role to a much faster one.
+func (n *Node) WasSlowPrimary() bool { return n.now < n.location.slowUntil }
+
 // ReportReconnect reports that the replica called name has a new connection.
 func (n *Node) ReportReconnect(name string) {
 	if voter := n.directory.GetPeer(name); voter != nil {
@@ -112,7 +115,7 @@ func (n *Node) maybeSendProbes() {
 		LargeWriteTime: l.largeWriteTime, ConnectionCount: n.election.connectionCount,
 	})
 	l.writeLatency, l.largeWriteTime, l.stalledTime = 0, 0, stalledTime
-	if n.now < l.slowUntil {
+	if n.WasSlowPrimary() {
 		l.survey.FasterVoterCount = max(l.survey.FasterVoterCount, 1)
 	}
 	for _, voter := range peers {
@@ -208,5 +211,5 @@ func (n *Node) isBetterPrimary(raftID uint64) bool {
 	link, own := &backup.State.link, n.location.survey.Estimate
 	isStable := n.now-n.leadership.times.Elected > stablePrimaryTime
 	return link.IsCurrent(n.now, n.getProbeInterval()) &&
-		(link.GetEstimate().IsMuchFasterThan(own) || isStable && link.GetEstimate().IsNearerThan(own))
+		(link.GetEstimate().JustifiesTransferFrom(own) || isStable && link.GetEstimate().IsNearerThan(own))
 }

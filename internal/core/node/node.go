@@ -87,6 +87,8 @@ type Node struct {
 	servingUntil time.Duration
 	status       gatewayStatus
 	isRetiring   bool
+	// wasSlowPrimary is the result of Core.WasSlowPrimary in the previous round.
+	wasSlowPrimary bool
 	// aliasIDs are those of the latest status, and were derived from aliasMembership.
 	aliasIDs        []uint64
 	aliasMembership *peerwire.Membership

@@ -12,6 +12,12 @@ var delayProbe = &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire
 
 func (n *Node) flushShedder() {
 	hasManyClients := n.replica != nil && n.replica.ownConnectionCount >= minPacedConnectionCount
+	// The clients of its successor would otherwise move here, until this member has measured its delay.
+	wasSlowPrimary := n.Core() != nil && n.Core().WasSlowPrimary()
+	if wasSlowPrimary && !n.wasSlowPrimary && hasManyClients {
+		n.shedder.ShedAllClients()
+	}
+	n.wasSlowPrimary = wasSlowPrimary
 	n.shedder.Flush(shedding.Conditions{
 		Now: n.now, HasPrimary: n.view.Primary != "", IsPrimary: n.view.Primary == n.name,
 		IsLoaded:      hasManyClients && n.clientLoad.isLoaded(n.now, loadWindow),

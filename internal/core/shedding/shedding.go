@@ -92,6 +92,9 @@ func (c *Controller) GetFraction() float64 {
 	}
 }
 
+// ShedAllClients is for a member that is known to be slow. The fraction falls as usual once it is not.
+func (c *Controller) ShedAllClients() { c.fraction = 1 }
+
 // FinishProbe completes Effects.StartProbe.
 func (c *Controller) FinishProbe(now time.Duration) { c.meter.finishProbe(now) }
 

@@ -46,6 +46,7 @@ var flowScenarios = []flowScenario{
 	{"large transactions in a tree", runLogOverload(largeTransactions, 6), []defect.Name{defect.AdmitResentCommands}},
 	{"slow links in a tree", runLogOverload(smallWrites, 6), nil},
 	{"slow backup", runSlowMember(0), nil},
+	{"slow primary with clients", runSlowPrimaryWithClients, nil},
 	{"slow gateway", runSlowMember(4), []defect.Name{defect.OmitShedding}},
 	{"stalls of one applier", runStallsOfOneApplier, []defect.Name{defect.OmitEarlyHedges}},
 	{"uniformly slow gateways", runUniformlySlowMembers, nil},

@@ -106,6 +106,14 @@ func TestSlowPrimaryTransfersItsRoleOnce(t *testing.T) {
 	})
 }
 
+func TestModerateStealAloneCausesNoTransfer(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		defer s.startWrites(hosts[4])()
+		hosts[0].cpuSlowdown = 1.8
+		s.requirePrimaryChanges(0, func() { s.runFor(2 * adaptationTime) })
+	})
+}
+
 func TestPrimaryStaysIfAllVotersAreSlow(t *testing.T) {
 	runWithEachSlowness(t, func(s *simulation, hosts []*host, slowDown func(*host)) {
 		for _, h := range hosts {

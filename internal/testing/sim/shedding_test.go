@@ -88,6 +88,18 @@ func runSlowMember(gatewayCount int) func(*simulation) {
 	}
 }
 
+// The clients of the successor must not move to the former primary.
+func runSlowPrimaryWithClients(s *simulation) {
+	f, _ := s.startSheddingFleet(0)
+	_, normalP99 := f.measure(2 * time.Second)
+	slow := s.findPrimary()
+	slow.halveCPU()
+	s.stopWhen("the role has moved", func() bool { return !slow.isPrimary() })
+	f.measure(time.Second / 2)
+	_, p99 := f.measure(time.Second)
+	s.requireWithin(2*normalP99, p99, "the p99 after the transfer")
+}
+
 // Each stall is too short to make the member lag or to raise its delay, but together they affect 4% of the requests.
 func runStallsOfOneApplier(s *simulation) {
 	const stallDuration, stallInterval, stallCount = 300 * time.Millisecond, 2 * time.Second, 3

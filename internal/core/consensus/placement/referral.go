@@ -19,7 +19,8 @@ func (s *Survey) ComputeReferrals(clientCount uint32, peers []Peer) (referrals [
 	tolerance := ownCount/32 + 2*math.Sqrt(ownCount) // The second term is the noise of a count.
 	for _, peer := range peers {
 		probe := peer.Link.latest
-		if !peer.IsCurrent || !probe.AcceptsClients || s.Distances.GetDistance(peer.Name) > distance.Near {
+		if !peer.IsCurrent || !probe.AcceptsClients || s.Distances.GetDistance(peer.Name) > distance.Near ||
+			s.Estimate.IsMuchFasterThan(peer.Link.GetEstimate()) {
 			continue
 		}
 		voterCount++

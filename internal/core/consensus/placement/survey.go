@@ -20,6 +20,9 @@ const (
 	baseConnectionCount = 2
 	// slowdownRatio separates a machine that loses half of its cores from those that lose a fifth.
 	slowdownRatio = 1.6
+	// transferSlowdownRatio is that of half of the cores beside a machine with hardly any steal.
+	transferSlowdownRatio = 1.9
+	minStealDelay         = 5 * time.Millisecond
 	// The padding starts at about the initial window of TCP, and doubles.
 	firstPaddingBytes = 16 << 10
 	maxPaddingCount   = 4
@@ -39,6 +42,15 @@ type Estimate struct {
 func (e Estimate) IsMuchFasterThan(other Estimate) bool {
 	return e.Latency > 0 && (distance.IsMuchSlower(other.Latency, e.Latency) ||
 		e.hasMoreCPUThan(other) && !distance.IsMuchSlower(e.Latency, other.Latency))
+}
+
+// JustifiesTransferFrom is IsMuchFasterThan for a running primary. Where all machines have steal, that of each varies
+// within seconds, so the primary's must have raised its latency by half and by minStealDelay, or
+// have reached transferSlowdownRatio.
+func (e Estimate) JustifiesTransferFrom(primary Estimate) bool {
+	return e.IsMuchFasterThan(primary) &&
+		(primary.Latency >= e.Latency+max(e.Latency/2, minStealDelay) ||
+			transferSlowdownRatio*e.CPUSlowdown <= primary.CPUSlowdown)
 }
 
 func (e Estimate) hasMoreCPUThan(other Estimate) bool {
