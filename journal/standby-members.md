@@ -28,8 +28,8 @@ in the member, so any crash is repaired by running the command again.
 | Sync each batch | The recovery point improves only if the standby region loses power at the same time |
 | Promote automatically | Two regions cannot tell a loss from a partition. An operator decides, and the members must have heard of no primary for 5 s |
 
-Two gaps remain. Members that have taken the step Restore no longer listen, so a command that is interrupted just before Initialize replaces the old cell when it
-is repeated. Two unplanned promotions of disjoint sets do not notice each other. Only the first of two planned ones gets the seal.
+Members that have taken the step Restore no longer listen, so a repeated command asks the old voters itself. If it cannot reach them and has no `--planned`, it
+completes an earlier planned move as such, even a cancelled one. Two unplanned promotions of disjoint sets do not notice each other (standby-1). Only the first of two planned ones gets the seal.
 
 ## The old region
 

@@ -11,6 +11,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+const unconfirmedSealText = "--planned needs a serving cell, but no voter confirms that it is sealed at revision %d; " +
+	"if the voters are lost, repeat the command without --planned"
+
 // checkMembers returns the promotion for the step FREEZE of members, all of which are standby members.
 func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
 	plan := &wire.Promotion{}
@@ -96,13 +99,38 @@ func (r *run) checkReplacedCell(members []member) (isSealed bool, err error) {
 	case isConfirmed:
 		return false, refuse("the cell is sealed for a move to %s, which --endpoints does not list", sealedBy)
 	case r.IsPlanned:
-		return false, r.reportObstacle("--planned needs a serving cell, but no voter confirms that it is sealed at "+
-			"revision %d; if the voters are lost, repeat the command without --planned", members[0].Revision)
+		return false, r.reportObstacle(unconfirmedSealText, members[0].Revision)
 	case index >= 0:
 		return false, fmt.Errorf("%s has not been without a primary for %v yet",
 			members[index].Name, wire.PromotionSilence)
 	}
 	return false, nil
+}
+
+// askReplacedVoters takes the place of checkReplacedCell if an earlier run has taken the step RESTORE, after which the
+// members no longer hear the voters.
+func (r *run) askReplacedVoters(ctx context.Context, plan *wire.Promotion) error {
+	var voters []member
+	for _, voter := range plan.ReplacedVoters {
+		if voter.ClientAddress != "" {
+			voters = append(voters, member{endpoint: voter.ClientAddress})
+		}
+	}
+	_ = r.callAll(ctx, voters, newStatusRequest(), obstacleTimeout) // They are usually lost.
+	index := slices.IndexFunc(voters, func(m member) bool {
+		return m.GetCellId() == plan.CellId && m.GetRole() == wire.RolePrimary && m.GetReady()
+	})
+	if index < 0 && r.IsPlanned {
+		return r.reportObstacle(unconfirmedSealText, plan.Revision)
+	} else if index < 0 {
+		return nil
+	}
+	isSeal := func(condition *wire.HealthCondition) bool { return condition.Name == "cell_sealed" }
+	if primary := voters[index]; primary.Revision != plan.Revision || !slices.ContainsFunc(primary.Conditions, isSeal) {
+		return refuse("the cell has continued under the primary %s since an earlier run prepared %s at revision %d; "+
+			"restart those with empty data directories", primary.Name, FormatNames(plan), plan.Revision)
+	}
+	return nil
 }
 
 // checkAgreement returns nil once the frozen members have one state. Their equal checksums confirm that state.
@@ -130,15 +158,17 @@ func (r *run) describeFinalState(plan *wire.Promotion, members []member) {
 	if !plan.IsPlanned {
 		plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
 	}
-	addressByName := map[string]string{}
+	voterByName := map[string]*wire.PeerAddress{}
 	for _, m := range members {
 		for _, listed := range m.Members {
 			if !listed.GatewayOnly && !listed.IsStandby {
-				addressByName[listed.Name] = listed.PeerAddress
+				voterByName[listed.Name] = &wire.PeerAddress{
+					Name: listed.Name, Address: listed.PeerAddress, ClientAddress: r.clientAddressByName[listed.Name],
+				}
 			}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(addressByName)) {
-		plan.ReplacedVoters = append(plan.ReplacedVoters, &wire.PeerAddress{Name: name, Address: addressByName[name]})
+	for _, name := range slices.Sorted(maps.Keys(voterByName)) {
+		plan.ReplacedVoters = append(plan.ReplacedVoters, voterByName[name])
 	}
 }

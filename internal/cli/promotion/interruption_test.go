@@ -13,7 +13,11 @@ import (
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
+
+// addressPropagationTime lets the standby members of a new cell learn the client addresses of its voters.
+const addressPropagationTime = 5 * time.Second
 
 func (f *fixture) newPlannedOptions(selected members) promotion.Options {
 	options := f.newOptions(selected)
@@ -74,6 +78,37 @@ func TestFrozenMembersFollowACellThatHasContinued(t *testing.T) {
 	})
 }
 
+func TestRestoredMembersDoNotReplaceACellThatHasContinued(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		runWithCell(t, func(f *fixture) {
+			time.Sleep(addressPropagationTime)
+			options := f.newPlannedOptions(f.Standbys)
+			f.interruptPromotion(options, 7)
+			require.NotZero(f.t, f.getStatus(f.Standbys[0]).Promotion.Index)
+			if !isCancelled {
+				require.True(f.t, f.promote(options).Promotion.IsPlanned)
+				return
+			}
+			_, err := f.writer.RemoveMember(celltest.NewContext(f.t), f.Standbys[0].Name)
+			require.NoError(f.t, err)
+			f.requireRefusal(options, "the cell has continued")
+			f.requireRefusal(f.newOptions(f.Standbys), "the cell has continued")
+		})
+	}
+}
+
+func TestRestoredMembersDoNotReplaceACellThatHasReturned(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		time.Sleep(addressPropagationTime)
+		stopAll(f.Replicas)
+		time.Sleep(wire.PromotionSilence)
+		f.interruptPromotion(f.newOptions(f.Standbys), 6)
+		startAll(f.Replicas)
+		f.waitUntilReady(f.Replicas...)
+		f.requireRefusal(f.newOptions(f.Standbys), "the cell has continued")
+	})
+}
+
 func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
 		for range 3 {
@@ -91,6 +126,20 @@ func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
 		for _, standby := range f.Standbys {
 			require.Nil(f.t, findCondition(f.getStatus(standby), "writes_lost"), standby.Name)
 		}
+	})
+}
+
+func TestUnplannedPromotionsOfDisjointSetsAreOrdered(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		for range 3 {
+			f.AddStandby().Start()
+		}
+		f.waitUntilReady(f.Standbys...)
+		stopAll(f.Replicas)
+		f.cutOff(f.Standbys[:3], f.Standbys[3:])
+		first := f.promote(f.newOptions(f.Standbys[:3]))
+		second, err := f.tryPromotion(f.newOptions(f.Standbys[3:]))
+		knownissue.ExpectFailure(f.t, "standby-1", err != nil || second.Status.Generation > first.Generation)
 	})
 }
 

@@ -69,6 +69,10 @@ type run struct {
 	startedAt time.Time
 	// hasChanged is set before the first step is sent.
 	hasChanged bool
+	// isCellChecked says that this run has found the replaced cell sealed or silent.
+	isCellChecked bool
+	// clientAddressByName keeps what the members forget in the step FREEZE.
+	clientAddressByName map[string]string
 	// wasSilent has the names of the members that were without a primary for wire.PromotionSilence during this run.
 	// The step FREEZE restarts that time.
 	wasSilent map[string]bool
@@ -80,7 +84,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if count := len(options.Endpoints); !wire.IsPromotionSize(count) {
 		return Result{}, refuse("--endpoints has %d addresses, expected those of 3 or 5 standby members", count)
 	}
-	r := &run{Options: options, startedAt: time.Now(), wasSilent: map[string]bool{}}
+	r := &run{
+		Options: options, startedAt: time.Now(), wasSilent: map[string]bool{}, clientAddressByName: map[string]string{},
+	}
 	var lastErr error
 	for {
 		status, err := r.takeStep(ctx)
@@ -134,8 +140,13 @@ func (r *run) takeStep(ctx context.Context) (*wire.ReplicaStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.isCellChecked = true
 	r.describeFinalState(plan, members)
 	return nil, r.sendStep(ctx, members, wire.Promote_RESTORE, plan)
+}
+
+func newStatusRequest() *wire.Request {
+	return &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}
 }
 
 // queryMembers returns the members in order of name.
@@ -144,12 +155,14 @@ func (r *run) queryMembers(ctx context.Context) ([]member, error) {
 	for index, endpoint := range r.Endpoints {
 		members[index].endpoint = endpoint
 	}
-	request := &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}
-	if err := r.callAll(ctx, members, request, obstacleTimeout); err != nil {
+	if err := r.callAll(ctx, members, newStatusRequest(), obstacleTimeout); err != nil {
 		return nil, r.reportObstacle("%w", err)
 	}
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	for index, m := range members {
+		for _, listed := range m.Members {
+			r.clientAddressByName[listed.Name] = cmp.Or(listed.ClientAddress, r.clientAddressByName[listed.Name])
+		}
 		r.wasSilent[m.Name] = m.isSilent() || r.wasSilent[m.Name] && m.Primary == ""
 		switch {
 		case index > 0 && m.Name == members[index-1].Name:
@@ -206,6 +219,12 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 			"repeat the command without --planned to accept that", restored.Name, plan.Revision)
 	}
 	isFormed := slices.ContainsFunc(members, func(m member) bool { return m.Standby == nil && m.CellId != 0 })
+	if !isFormed && !r.isCellChecked {
+		if err := r.askReplacedVoters(ctx, plan); err != nil {
+			return nil, err
+		}
+		r.isCellChecked = true
+	}
 	for _, m := range members {
 		switch {
 		case isFormed || m.Standby == nil || m.Promotion.GetIndex() != 0:

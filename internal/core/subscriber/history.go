@@ -35,7 +35,8 @@ func (c *Core) ReceiveGenesis(peer string, genesis *peerwire.Genesis) {
 		c.stop(&consensus.AdoptionError{Identity: identity})
 	case consensus.IsSuccessor(genesis, own):
 		class := consensus.ErrLogConflict
-		if promotion := genesis.Promotion; promotion.GetIsPlanned() && promotion.CellId == own.CellId {
+		if promotion := genesis.Promotion; promotion.GetIsPlanned() && promotion.CellId == own.CellId &&
+			c.applied.Position().Revision <= promotion.Revision {
 			class = consensus.ErrDataLoss // The successor has every write.
 		}
 		c.stop(&ReplacementError{fmt.Errorf("%w: %s belongs to generation %d, which replaces generation %d",

@@ -93,6 +93,9 @@ func (c *Core) receiveFrozenStatus(peer string, status *peerwire.ParentStatus) {
 // checkReplacedCell ends the freeze if the cell has continued, as after a partition or a cancelled move. The promotion
 // would otherwise drop all its later writes.
 func (c *Core) checkReplacedCell(voter string, status *peerwire.ParentStatus) {
+	if status.Directory != nil {
+		c.receiveDirectory(status.Directory) // It has the client addresses of the voters.
+	}
 	position := c.applied.Position()
 	if position.SealedBy != "" && status.SealedRevision == position.Revision {
 		c.standby.sealConfirmedUntil = c.now + sealConfirmationTime

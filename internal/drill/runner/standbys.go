@@ -80,8 +80,11 @@ func (c *cell) sendPromotionRequest(ctx context.Context, name string, request *w
 	if err != nil {
 		return nil, err
 	}
-	member := c.selectReplicas(func(r *replica) bool { return r.Name == name })[0]
-	encoded, err = callAgent(ctx, member.machine, agent.SendPromotionRequest,
+	members := c.selectReplicas(func(r *replica) bool { return r.Name == name })
+	if len(members) == 0 {
+		return nil, fmt.Errorf("no member is named %q", name)
+	}
+	encoded, err = callAgent(ctx, members[0].machine, agent.SendPromotionRequest,
 		agent.PromotionRequest{Replica: name, Request: encoded})
 	if err != nil {
 		return nil, err

@@ -10147,9 +10147,11 @@ func (x *Promotion) GetGrantDelayMs() uint32 {
 }
 
 type PeerAddress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Only of a replaced voter, if it is known.
+	ClientAddress string `protobuf:"bytes,3,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10194,6 +10196,13 @@ func (x *PeerAddress) GetName() string {
 func (x *PeerAddress) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *PeerAddress) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
 	}
 	return ""
 }
@@ -12254,10 +12263,11 @@ const file_client_proto_rawDesc = "" +
 	"\x0freplaced_voters\x18\b \x03(\v2\x18.lockcell.v1.PeerAddressR\x0ereplacedVoters\x12%\n" +
 	"\x0emin_generation\x18\t \x01(\x04R\rminGeneration\x12$\n" +
 	"\x0egrant_delay_ms\x18\n" +
-	" \x01(\rR\fgrantDelayMs\";\n" +
+	" \x01(\rR\fgrantDelayMs\"b\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xad\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xad\x02\n" +
 	"\rStandbyStatus\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12,\n" +
