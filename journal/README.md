@@ -98,7 +98,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [pacing-only-a-full-link](pacing-only-a-full-link.md): Lossy clients and short stalls no longer pace everybody, and the controllers that failed.
 - [large-write-window](large-write-window.md): Large writes get a window without a queue, which the slowest applier closes.
 - [packet-counts](packet-counts.md): A serving voter's packets by kind, why a queue of 35 ms doubles them, and datagrams in the floor.
-- [write-backlog](write-backlog.md): Clients send no second copy of a write that waits in a backlog, and why limited CPU still loses 40%.
+- [write-backlog](write-backlog.md): Clients send no second copy of a write that waits in a backlog, and where a limited CPU goes.
 - [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.
 - [recovery-from-overload](recovery-from-overload.md): A cell with little spare CPU recovers its sessions.
 - [bursts-after-a-failover](bursts-after-a-failover.md): The packets that follow a failover.

@@ -29,3 +29,9 @@ p99 is their maximum.
 The handshakes were no problem, because their rate is limited. The misses are all bursts of mutations. The likely cause: credit is for each
 connection, and each of 6,000 connections has only a few requests, so all are admitted and a bystander's write waits behind them. A gateway has since
 been given a share for each principal, and the bystanders a principal of their own.
+
+## With the shares
+
+One run with `rounds=3` had the replicas and the fleet on the same twelve cores, and a disk that other tests kept half busy. The bystanders' p99 was 61 ms for `read`, 62 for `acquire`, 70 for `watch`, 74 for `contend`,
+78 for `write`, 101 for `reconnect`, 105 for `start` and 134 for `stop`. Bursts of mutations are thus no longer worse than the others, but none met 50 ms. Each replica used under one core, while 5.6 threads on average waited for one,
+so the run cannot show whether a cell with its own cores would.

@@ -31,6 +31,23 @@ A link that carries less than twice the load thus survives only stalls of about 
 The comparison with the fastest index keeps a distant member at its normal interval. Rarer polls also look like a lighter load, which would end the pacing of polls, so that load is measured over three
 times as long while an index is late. Doing so always kept a nearly idle primary polling: its CPU rose by two thirds, and `pause with little CPU` lost sessions in 3 of 24 seeds.
 
+## A late probe cost two packets
+
+The scenario `paused primaries` missed its 14 s in about one seed of twenty. The others probably passed by accident. In the one that we traced, the start of the fleet had filled the links, and left a send interval of 2 s in force at the first pause.
+When fewer hedges made that start calm, two thirds of the seeds failed. Their links filled within the 180 ms before the election, which then took 1.7-3.4 s.
+
+In a stall, each call cost 1.75 outgoing packets instead of one. The kernel acknowledges a request after 40 ms, and then leaves the mode of delayed acknowledgements. A probe after that time is
+acknowledged at once, and answered too. Real sockets confirmed it: three segments for a request and a probe, and two with `TCP_QUICKACK=0` in between. The timer fired after 40-50 ms.
+
+| The gateway sets `TCP_QUICKACK=0` | Seeds that miss 14 s from a calm start |
+|---|---|
+| Only after a write | 8 of 12 |
+| Also 50 ms after an unanswered request | 18 of 24, because most late probes came after 40-50 ms |
+| Only after a write, and probes that would wait up to 60 ms leave after 25 | 4 of 6 |
+| **Also in each round from 40 to 50 ms** | 1 of 24, and 4 of 96 on a later tree |
+
+The scenario thus no longer depends on its start, but **fails as often as before**. In the failure that we traced, one voter had no clients, and the three others were nine tenths full before the pause.
+
 ## Not kept
 
 | Attempt | Result |
