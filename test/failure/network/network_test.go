@@ -90,7 +90,7 @@ func TestSlowSnapshotTransferCompletesUnderLoad(t *testing.T) {
 		}
 		load := startLoad(t, cell, contentBytes)
 		primary, _ := cell.WaitUntilHealthy()
-		time.Sleep(3 * time.Second)
+		time.Sleep(7 * time.Second) // The primary keeps the log for 5 s after the last answer of a member.
 
 		term := primary.GetTerm()
 		cell.SetRules(network.Rule{
