@@ -97,6 +97,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [proportional-pacing](proportional-pacing.md): That bound grows with the overload, notifications share packets, and why a full link still costs a second. **Partly superseded** by [pacing-only-a-full-link](pacing-only-a-full-link.md).
 - [pacing-only-a-full-link](pacing-only-a-full-link.md): Lossy clients and short stalls no longer pace everybody, and the controllers that failed.
 - [large-write-window](large-write-window.md): Large writes get a window without a queue, which the slowest applier closes.
+- [overload-curves](overload-curves.md): Throughput and p99 against the offered load for a limited CPU, link, packet rate and disk, beside `65b3af6`.
 - [packet-counts](packet-counts.md): A serving voter's packets by kind, why a queue of 35 ms doubles them, and datagrams in the floor.
 - [write-backlog](write-backlog.md): Clients send no second copy of a write that waits in a backlog, and where a limited CPU goes.
 - [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.

@@ -47,6 +47,17 @@ acknowledged at once, and answered too. Real sockets confirmed it: three segment
 | **Also in each round from 40 to 50 ms** | 1 of 24, and 4 of 96 on a later tree |
 
 The scenario thus no longer depends on its start, but **fails as often as before**. In the failure that we traced, one voter had no clients, and the three others were nine tenths full before the pause.
+With early hedges, 2 of 48 seeds failed.
+
+The change does not rescue a link that carries 1.2 times its load. These runs had the reference load, six kills and a limit of 12,500 packets a second:
+
+| p99 | Before | With this change, the rules for [write backlogs](write-backlog.md), early hedges and evenly spread clients |
+|---|---|---|
+| Simulated at 11,000 packets a second, four seeds | 2.1-2.8 s | 1.2-1.4 s |
+| Real, behind `tbf`; the generator's lag was 99 and 110 ms | 2,222 ms | 2,193 ms |
+| Real, behind `limitlink`, which counts the packets after segmentation and drops them | 17.3 s, and 3 sessions in jeopardy | 15.7 s, and 3 |
+
+Renewals still have packets of their own. They are a twentieth of a voter's outgoing packets, and a stall multiplies the others by two to three, so sharing them was not built.
 
 ## Not kept
 
