@@ -117,4 +117,7 @@ These had 2,000 workers on six cores, and `slow-member` measured for 8 s. Each f
 In the last run the transfer came after 6.6 s, because ten probes a second often miss a loss of 5%. Some of the successor's clients then moved to the former primary, which had had no load with which to
 measure its delay. It now sheds all clients at the transfer. In the simulator, with half of the CPU, that lowered the p99 of the following second from 44-51 ms to 13.
 
+Two further runs had no transfer at all in 13 s. **Each voter now reads the kernel's retransmissions** on its peer connections, without the worst one and without those that the peer has reported as duplicates.
+The transfer then came after about 3.5 s in three runs, whose p99 went from 13 to 34, 22 to 34, and 63 to 63. The first still missed the drill's factor of two. A loss of 5% at one backup, and of 2% or 5% everywhere, caused no transfer.
+
 With steal on all machines, the role moved twice in 25 s, once to a voter with a higher latency. Steal alone now starts a transfer only from a ratio of 1.9, and still decides elections from 1.6.

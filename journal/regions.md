@@ -44,3 +44,6 @@ A primary in the third region left it before the clients had connected, and so f
 | A silent primary | 294 and 318, with 12 faults and 4,000 workers | 213, with 20 faults and 3,000 workers | 250 |
 
 The first silent failure takes 180 ms to detect instead of 60, so short runs have a higher p99. Six runs on six cores each, two at a time, were void: their generators lagged by 19-72 ms.
+
+With a master lease of 50 ms, 1,000-1,500 workers and six cores, the p99 was 51 ms without faults and 221 ms with a silent primary. Two runs with kills had 190 and 206 ms, but their generators lagged by 33 and 54 ms.
+The median outage of one was 93 ms, against 72 without the lease. On six cores the run without faults and without a lease had 52 ms, after a transfer from the second region.

@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.superviseEngine(running) })
 	group.Go(func() error { s.runPeriodicChecks(running); return nil })
-	group.Go(func() error { s.reportSteal(running); return nil })
+	group.Go(func() error { s.reportMachineSpeed(running); return nil })
 	group.Go(func() error { s.metrics.latency.RunProbes(running, s.service.GetSendInterval); return nil })
 	group.Go(func() error { s.runAdvertisements(running); return nil })
 	group.Go(func() error { s.runPlanner(running); return nil })

@@ -19,8 +19,9 @@ const (
 	baseBusyCores = 0.5
 )
 
-// reportSteal tells the voter how much the hypervisor slows its machine. It returns if the system has no /proc/stat.
-func (s *server) reportSteal(ctx context.Context) {
+// reportMachineSpeed tells the voter how much the hypervisor slows its machine, and how many of its packets arrive. It
+// returns if the system has no /proc/stat.
+func (s *server) reportMachineSpeed(ctx context.Context) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return
@@ -34,7 +35,10 @@ func (s *server) reportSteal(ctx context.Context) {
 		window = append(window[max(len(window)-stealWindowCount, 0):], stat.CPUTotal)
 		if len(window) > 1 {
 			slowdown := computeSlowdown(window[0], stat.CPUTotal, time.Duration(len(window)-1)*stealInterval)
-			s.inbox.PutWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) { core.SetCPUSlowdown(slowdown) }})
+			s.inbox.PutWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) {
+				core.SetCPUSlowdown(slowdown)
+				core.SetDeliveryRatio(s.mesh.GetDeliveryRatio())
+			}})
 		}
 	}
 }

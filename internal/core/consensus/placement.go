@@ -67,6 +67,9 @@ func (l *location) recordHeartbeat(idleDelay, now time.Duration) {
 // SetCPUSlowdown sets placement.Estimate.CPUSlowdown.
 func (n *Node) SetCPUSlowdown(slowdown float32) { n.location.survey.CPUSlowdown = slowdown }
 
+// SetDeliveryRatio sets placement.Estimate.DeliveryRatio.
+func (n *Node) SetDeliveryRatio(ratio float32) { n.location.survey.DeliveryRatio = ratio }
+
 // WasSlowPrimary reports whether this voter has recently transferred its role to a much faster one.
 func (n *Node) WasSlowPrimary() bool { return n.now < n.location.slowUntil }
 
@@ -155,8 +158,8 @@ func (n *Node) maybeTransferToBetterVoter() {
 	}
 	n.options.Logger.Info("transferring the primary role", "cause", cause, "successor", successor.Name,
 		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency,
-		"cpu_slowdown", n.location.survey.CPUSlowdown)
-	if successor.State.link.GetEstimate().IsMuchFasterThan(n.location.survey.Estimate) {
+		"cpu_slowdown", n.location.survey.CPUSlowdown, "delivery_ratio", n.location.survey.DeliveryRatio)
+	if successor.State.link.GetEstimate().JustifiesTransferFrom(n.location.survey.Estimate) {
 		n.location.slowUntil = n.now + slownessRetention
 	}
 	hysteresis.RecordTransfer()

@@ -208,17 +208,26 @@ func (s *Socket) ReadAcknowledgements() (acknowledgedBytes uint64, pendingBytes 
 	return info.Bytes_acked, s.QueuedBytes() + int(sendQueueBytes), time.Duration(info.Min_rtt) * time.Microsecond
 }
 
+// ReadSegmentCounts returns how many TCP segments with data the socket has sent, and how many of those were lost. A
+// retransmission that the peer has reported as a duplicate is no loss. Both are 0 if they are unknown.
+func (s *Socket) ReadSegmentCounts() (sentCount, lostCount uint32) {
+	info := s.readInfo()
+	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups
+}
+
+// readInfo returns zeros unless the socket is an open TCP socket.
+func (s *Socket) readInfo() *unix.TCPInfo {
+	if d, usesEpoll := s.driver.(*epollDriver); usesEpoll && !s.isClosed {
+		if info, err := unix.GetsockoptTCPInfo(d.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			return info
+		}
+	}
+	return &unix.TCPInfo{}
+}
+
 // ReadInputAge returns the time since the kernel last received data, in its whole ticks, or 0 if that is unknown.
 func (s *Socket) ReadInputAge() time.Duration {
-	d, usesEpoll := s.driver.(*epollDriver)
-	if !usesEpoll || s.isClosed {
-		return 0
-	}
-	info, err := unix.GetsockoptTCPInfo(d.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	return time.Duration(s.readInfo().Last_data_recv) * time.Millisecond
 }
 
 // DelayAcknowledgements makes the kernel wait up to 40 ms for a write that can carry its next acknowledgement. Linux

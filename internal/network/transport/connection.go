@@ -37,7 +37,8 @@ type connection struct {
 	// link is nil until the loop has received the connection.
 	link *link
 
-	window SendWindow
+	window   SendWindow
+	segments segmentCounts
 
 	reassemblers [laneCount]Reassembler
 	// receivedCount and receivedBytes cover the frames that this side has yet to acknowledge.

@@ -111,6 +111,8 @@ type Mesh struct {
 	smallSegmentPeers sync.Map
 
 	sentBytes sentByteTable
+	// deliveryRatioBits holds the result of GetDeliveryRatio.
+	deliveryRatioBits atomic.Uint32
 
 	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
@@ -259,6 +261,7 @@ func (m *Mesh) runTick() {
 	for c := range m.connections {
 		c.runTick()
 	}
+	m.measurePacketLoss()
 	dialCount := 0
 	for _, l := range m.linkByEndpoint { // The random order shares maxDialsPerTick between the links.
 		if l.runTick(dialCount < maxDialsPerTick); l.maybeDial() {

@@ -2387,8 +2387,10 @@ type LinkProbe struct {
 	// The sender's connections with a request in one second, and whether other voters may refer clients to it.
 	ActiveClientCount uint32 `protobuf:"varint,11,opt,name=active_client_count,json=activeClientCount,proto3" json:"active_client_count,omitempty"`
 	AcceptsClients    bool   `protobuf:"varint,12,opt,name=accepts_clients,json=acceptsClients,proto3" json:"accepts_clients,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The fraction of the sender's packets that reach its peers; 0 if unknown.
+	DeliveryRatio float32 `protobuf:"fixed32,13,opt,name=delivery_ratio,json=deliveryRatio,proto3" json:"delivery_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkProbe) Reset() {
@@ -2503,6 +2505,13 @@ func (x *LinkProbe) GetAcceptsClients() bool {
 		return x.AcceptsClients
 	}
 	return false
+}
+
+func (x *LinkProbe) GetDeliveryRatio() float32 {
+	if x != nil {
+		return x.DeliveryRatio
+	}
+	return 0
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -4223,7 +4232,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x18backlogged_gateway_count\x18Z \x01(\rR\x16backloggedGatewayCount\x122\n" +
 	"\x15late_connection_count\x18[ \x01(\rR\x13lateConnectionCount\x128\n" +
 	"\x18gateway_connection_count\x18\\ \x01(\rR\x16gatewayConnectionCount\x12(\n" +
-	"\x10apply_lag_sum_ms\x18\x82\x01 \x01(\rR\rapplyLagSumMs\"\xba\x03\n" +
+	"\x10apply_lag_sum_ms\x18\x82\x01 \x01(\rR\rapplyLagSumMs\"\xe1\x03\n" +
 	"\tLinkProbe\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12%\n" +
@@ -4239,7 +4248,8 @@ const file_peer_proto_rawDesc = "" +
 	"\apadding\x18\n" +
 	" \x01(\fR\apadding\x12.\n" +
 	"\x13active_client_count\x18\v \x01(\rR\x11activeClientCount\x12'\n" +
-	"\x0faccepts_clients\x18\f \x01(\bR\x0eacceptsClients\"r\n" +
+	"\x0faccepts_clients\x18\f \x01(\bR\x0eacceptsClients\x12%\n" +
+	"\x0edelivery_ratio\x18\r \x01(\x02R\rdeliveryRatio\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +

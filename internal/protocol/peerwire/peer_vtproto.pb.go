@@ -2057,6 +2057,12 @@ func (m *LinkProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.DeliveryRatio))))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.AcceptsClients {
 		i--
 		if m.AcceptsClients {
@@ -4307,6 +4313,9 @@ func (m *LinkProbe) SizeVT() (n int) {
 	}
 	if m.AcceptsClients {
 		n += 2
+	}
+	if m.DeliveryRatio != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10129,6 +10138,17 @@ func (m *LinkProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsClients = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.DeliveryRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18821,6 +18841,17 @@ func (m *LinkProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsClients = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.DeliveryRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

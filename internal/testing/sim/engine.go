@@ -103,6 +103,7 @@ func (e *engine) finishRound(now time.Duration) {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
 		e.core.SetCPUSlowdown(e.host.cpuSlowdown)
+		e.core.SetDeliveryRatio(e.host.deliveryRatio)
 		connectionCount := e.host.extraConnectionCount + e.simulation.clientWeight*len(e.process.connections)
 		e.process.node.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(connectionCount))
 		e.simulation.detectRepair(e)

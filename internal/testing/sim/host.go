@@ -27,6 +27,8 @@ type host struct {
 	continuity continuityStore
 	// cpuSlowdown is the factor of steal that the replica reports. It has no effect on cpu.
 	cpuSlowdown float32
+	// deliveryRatio is also only reported.
+	deliveryRatio float32
 	// extraConnectionCount is added to the client connections that the replica reports.
 	extraConnectionCount int
 	// primaryPriority is the --primary-priority flag of the next start.

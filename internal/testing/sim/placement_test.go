@@ -114,6 +114,17 @@ func TestModerateStealAloneCausesNoTransfer(t *testing.T) {
 	})
 }
 
+func TestPacketLossMovesThePrimaryOnlyToAVoterWithout(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		defer s.startWrites(hosts[4])()
+		hosts[0].deliveryRatio, hosts[1].deliveryRatio, hosts[2].deliveryRatio = 0.95, 0.96, 0
+		s.requirePrimaryChanges(0, func() { s.runFor(adaptationTime) })
+		hosts[3].deliveryRatio = 1
+		s.requirePrimaryChanges(1, func() { s.runFor(adaptationTime) })
+		s.requireTrue(hosts[3].isPrimary(), "the voter without loss is the primary")
+	})
+}
+
 func TestPrimaryStaysIfAllVotersAreSlow(t *testing.T) {
 	runWithEachSlowness(t, func(s *simulation, hosts []*host, slowDown func(*host)) {
 		for _, h := range hosts {

@@ -23,6 +23,8 @@ const (
 	// transferSlowdownRatio is that of half of the cores beside a machine with hardly any steal.
 	transferSlowdownRatio = 1.9
 	minStealDelay         = 5 * time.Millisecond
+	// minLossRatio is the least packet loss that starts a transfer.
+	minLossRatio = 0.025
 	// The padding starts at about the initial window of TCP, and doubles.
 	firstPaddingBytes = 16 << 10
 	maxPaddingCount   = 4
@@ -36,6 +38,9 @@ type Estimate struct {
 	// CPUSlowdown is the factor by which steal lengthens the voter's work, or 0. Steal in short slices hardly delays a
 	// probe, but leaves a primary too little CPU for the backlog of a failover.
 	CPUSlowdown float32
+	// DeliveryRatio is the fraction of the voter's packets that arrive, or 0. Most probes survive a loss of a few
+	// percent, but more than 1% of the requests then wait for a retransmission.
+	DeliveryRatio float32
 }
 
 // IsMuchFasterThan requires half of the latency and a difference of 10 ms, or much less steal at a similar latency.
@@ -44,13 +49,19 @@ func (e Estimate) IsMuchFasterThan(other Estimate) bool {
 		e.hasMoreCPUThan(other) && !distance.IsMuchSlower(e.Latency, other.Latency))
 }
 
-// JustifiesTransferFrom is IsMuchFasterThan for a running primary. Where all machines have steal, that of each varies
-// within seconds, so the primary's must have raised its latency by half and by minStealDelay, or
-// have reached transferSlowdownRatio.
+// JustifiesTransferFrom is IsMuchFasterThan for a running primary, and also counts lost packets. Where all machines
+// have steal, that of each varies within seconds, so the primary's must have raised its latency by half and by
+// minStealDelay, or have reached transferSlowdownRatio.
 func (e Estimate) JustifiesTransferFrom(primary Estimate) bool {
-	return e.IsMuchFasterThan(primary) &&
+	return e.losesFewerPacketsThan(primary) || e.IsMuchFasterThan(primary) &&
 		(primary.Latency >= e.Latency+max(e.Latency/2, minStealDelay) ||
 			transferSlowdownRatio*e.CPUSlowdown <= primary.CPUSlowdown)
+}
+
+func (e Estimate) losesFewerPacketsThan(other Estimate) bool {
+	loss, otherLoss := 1-e.DeliveryRatio, 1-other.DeliveryRatio
+	return e.Latency > 0 && other.DeliveryRatio > 0 && otherLoss >= minLossRatio && 4*loss <= otherLoss &&
+		!other.IsMuchFasterThan(e)
 }
 
 func (e Estimate) hasMoreCPUThan(other Estimate) bool {
@@ -110,7 +121,7 @@ func (l *Link) RecordProbe(probe *peerwire.LinkProbe, startedAt, now, probeInter
 func (l *Link) GetEstimate() Estimate {
 	return Estimate{
 		Latency: time.Duration(l.latest.GetLatencyNs()), PathLatency: time.Duration(l.latest.GetPathLatencyNs()),
-		CPUSlowdown: l.latest.GetCpuSlowdown(),
+		CPUSlowdown: l.latest.GetCpuSlowdown(), DeliveryRatio: l.latest.GetDeliveryRatio(),
 	}
 }
 
@@ -141,8 +152,8 @@ func (d *Distances) GetDistance(name string) distance.Distance {
 // Survey holds what one voter derives from its links. The fields after AcceptsClients are the results of Update.
 type Survey struct {
 	Zone string
-	// CPUSlowdown is as in Estimate.
-	CPUSlowdown float32
+	// CPUSlowdown and DeliveryRatio are as in Estimate.
+	CPUSlowdown, DeliveryRatio float32
 	// ActiveClientCount and AcceptsClients are as in peerwire.LinkProbe.
 	ActiveClientCount uint32
 	AcceptsClients    bool
@@ -185,7 +196,7 @@ func (s *Survey) Update(peers []Peer, sample Sample) {
 	s.connectionCount = sample.ConnectionCount
 	current := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !peer.IsCurrent })
 	s.Estimate, s.FasterVoterCount = s.computeEstimate(current, (len(peers)+1)/2), 0
-	s.Estimate.CPUSlowdown = s.CPUSlowdown
+	s.Estimate.CPUSlowdown, s.Estimate.DeliveryRatio = s.CPUSlowdown, s.DeliveryRatio
 	s.meanLatency = timing.SmoothEstimate(s.meanLatency, s.Estimate.Latency)
 	for _, peer := range current {
 		if peer.Link.GetEstimate().IsMuchFasterThan(s.Estimate) {
@@ -253,7 +264,7 @@ func (s *Survey) NewProbe(link *Link, now time.Duration) *peerwire.LinkProbe {
 		SentAtNs: int64(now), Zone: s.Zone, CpuSlowdown: s.CPUSlowdown, ConnectionCount: s.connectionCount,
 		WriteLatencyNs: int64(s.writeLatency.GetHigh()), ActiveClientCount: s.ActiveClientCount,
 		AcceptsClients: s.AcceptsClients, LatencyNs: int64(s.GetSteadyLatency()),
-		PathLatencyNs: int64(s.Estimate.PathLatency),
+		PathLatencyNs: int64(s.Estimate.PathLatency), DeliveryRatio: s.DeliveryRatio,
 	}
 	if link.unechoedSentAt != 0 {
 		probe.EchoSentAtNs, probe.EchoDelayNs = link.unechoedSentAt, int64(now-link.unechoedReceivedAt)
