@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"math/rand/v2"
+
 	"github.com/rookline/lockcell/internal/base/memory"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -20,6 +22,7 @@ func (d *Directory) NewFlushedView() kv.View { return d.state.Load().NewView() }
 const (
 	flushThresholdMemoryDivisor = 128
 	maxFlushThresholdBytes      = 128 << 20
+	flushJitterDivisor          = 3
 )
 
 // EnlargeWriteBuffer makes the flushes of the current and of later states rarer, so that more writes of one key share
@@ -28,5 +31,7 @@ func (d *Directory) EnlargeWriteBuffer() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.flushThresholdBytes = int(min(memory.ReadLimitBytes()/flushThresholdMemoryDivisor, maxFlushThresholdBytes))
+	// All members apply the same log, so with one threshold they would all flush at once.
+	d.flushThresholdBytes -= rand.IntN(d.flushThresholdBytes/flushJitterDivisor + 1)
 	d.state.Load().Buffered().RaiseFlushThreshold(d.flushThresholdBytes)
 }
