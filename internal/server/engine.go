@@ -60,7 +60,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		readFailures:       make(chan readFailure, 1),
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
-	// The applier's work is serial and cannot be shed. See journal/applier-priority.md.
+	// The applier's work is serial and cannot be shed. See journal/paced-flush.md.
 	e.applier.task.HasPriority = true
 	identity := replica.ReadIdentity(directory)
 	peers := s.config.Peers
