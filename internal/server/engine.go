@@ -60,8 +60,6 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		readFailures:       make(chan readFailure, 1),
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
-	// The applier's work is serial and cannot be shed. See journal/paced-flush.md.
-	e.applier.task.HasPriority = true
 	identity := replica.ReadIdentity(directory)
 	peers := s.config.Peers
 	open := func() (node.Attach, error) { return e.openVoter(peers, record, confirmations) }

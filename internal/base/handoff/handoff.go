@@ -38,8 +38,6 @@ const (
 type Task struct {
 	// Run does the pending work, and reports whether the loop has to run a round because of it.
 	Run func() (needsRound bool)
-	// HasPriority makes the kernel prefer the task to other threads while it runs beside the loop.
-	HasPriority bool
 
 	state        atomic.Int32
 	meanDuration time.Duration
@@ -98,9 +96,6 @@ func (s *Scheduler) Start(task *Task) {
 }
 
 func (s *Scheduler) runBeside(task *Task) {
-	if task.HasPriority {
-		defer raisePriority()()
-	}
 	for isFinished := false; !isFinished; {
 		needsRound := task.runOnce(false)
 		isFinished = task.tryFinish()

@@ -76,8 +76,6 @@ type delta struct {
 	deletedRanges atomic.Pointer[[]deletedRange]
 	// hasDeletedRange says for each first byte of a key whether one of deletedRanges may contain it.
 	hasDeletedRange [math.MaxUint8 + 1]atomic.Bool
-	// committedBytes is sizeBytes after the last committed batch.
-	committedBytes atomic.Int64
 	// committedEnd is the position after the last committed batch, or 0 before the first.
 	committedEnd                           atomic.Uint32
 	committedKeyBytes, committedValueBytes atomic.Uint64
@@ -296,7 +294,7 @@ func (d *delta) resizeSlots(keyCount int) {
 
 // sortWrites returns a function that passes the merged effect of the committed batches to a Writer, in key order.
 // base must show the state before them until that function returns.
-func (d *delta) sortWrites(base BaseStore, pacer *flushPacer) (copyWrites func(Writer)) {
+func (d *delta) sortWrites(base BaseStore) (copyWrites func(Writer)) {
 	end, slots := d.committedEnd.Load(), *d.slots.Load()
 	order := make([]sortedKey, 0, len(slots)/2)
 	for index := range slots {
@@ -313,12 +311,7 @@ func (d *delta) sortWrites(base BaseStore, pacer *flushPacer) (copyWrites func(W
 		}
 		resolver := suffixResolver{base: base, writer: writer}
 		defer resolver.writePending()
-		visitedCount := 0
 		visitWithLookahead(order, d.prefetchSortedKey, func(key sortedKey) {
-			visitedCount++
-			if visitedCount%pacingKeyCount == 0 {
-				pacer.waitForWriter(float64(visitedCount) / float64(len(order)))
-			}
 			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
 				resolver.addRecord(r)
 			}

@@ -46,8 +46,6 @@ type WriteBehindStore struct {
 
 	flushRequests chan struct{}
 	flushMutex    sync.Mutex
-	// flushCallCount counts the flushes that hold or wait for flushMutex.
-	flushCallCount atomic.Int32
 
 	raisedThresholdBytes                  atomic.Int64
 	defersPeriodicFlush, hasDeferredFlush atomic.Bool
@@ -96,7 +94,7 @@ func (s *WriteBehindStore) Run(interval time.Duration) {
 		case <-s.flushRequests:
 		}
 		timer.Reset(interval)
-		_ = s.flush(true) // The next Commit or read returns the error.
+		_ = s.Flush() // The next Commit or read returns the error.
 	}
 }
 
@@ -136,11 +134,7 @@ func (s *WriteBehindStore) sumUnflushed(getBytes func(*delta) uint64) uint64 {
 
 // Flush makes every batch durable whose Commit returned before the call. After an error, all further commits and
 // reads fail.
-func (s *WriteBehindStore) Flush() error { return s.flush(false) }
-
-func (s *WriteBehindStore) flush(mayBePaced bool) error {
-	s.flushCallCount.Add(1)
-	defer s.flushCallCount.Add(-1)
+func (s *WriteBehindStore) Flush() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	flushed, err := s.beginFlush()
@@ -148,12 +142,11 @@ func (s *WriteBehindStore) flush(mayBePaced bool) error {
 		return err
 	}
 	defer flushed.release()
-	pacer := s.newFlushPacer(flushed, mayBePaced)
-	err = s.base.Write(flushed.appliedIndex, flushed.sortWrites(s.base, pacer))
+	err = s.base.Write(flushed.appliedIndex, flushed.sortWrites(s.base))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.flushing, s.flushError = nil, err
-	s.throttle.lastFlushDuration = time.Since(s.throttle.flushStartedAt) - pacer.waitedTime
+	s.throttle.lastFlushDuration = time.Since(s.throttle.flushStartedAt)
 	s.flushCount.Add(1)
 	return err
 }

@@ -111,7 +111,6 @@ func (b *writeBehindBatch) publish(
 	}
 	b.delta.appliedIndex = appliedIndex
 	b.delta.committedEnd.Store(b.delta.end)
-	b.delta.committedBytes.Store(int64(b.delta.sizeBytes))
 	b.delta.committedKeyBytes.Store(b.delta.keyBytes)
 	b.delta.committedValueBytes.Store(uint64(b.delta.valueBytes))
 	flushThresholdBytes := s.getFlushThresholdBytes()
