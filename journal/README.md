@@ -113,6 +113,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [discovery](discovery.md): Clients discover the members and choose one cell.
 - [client-hedging](client-hedging.md): A client probes its gateway before it sends a second copy.
 - [early-hedges](early-hedges.md): A call that takes twice the median gets a copy on the standby.
+- [paced-flush](paced-flush.md): Neither a paced flush nor a priority for the applier lowered the p99.
 - [client-reconnection](client-reconnection.md): When a client gives up a connection under overload. **Partly superseded** by [client-pool](client-pool.md).
 - [close-and-running-work](close-and-running-work.md): Closing a client does not free locks under running work.
 - [other-platforms](other-platforms.md): The clients compile for macOS and Windows.
