@@ -95,7 +95,7 @@ My first guess was that renewals waited behind closes in the cell. They did not 
 
 ## The primary role, and watches
 
-All seven transfers of the role in the runs with these logs left a voter with a `cpu_slowdown` of 1.7 to 2.5, which is the rule of [primary-placement](primary-placement.md) for steal. Two were during a takeover.
+All eight transfers of the role in the last two runs of each drill left a voter with a `cpu_slowdown` of 1.7 to 2.5, which is the rule of [primary-placement](primary-placement.md) for steal. Two were during a takeover.
 No local run had one.
 
 250,000 watches on 1,000 clients and five voters opened in 1.2, 1.2 and 1.3 s on 12 cores. On two shared cores they took 10 s to over 50 s, probably because their 50,000 progress notifications a second fill those.
