@@ -79,6 +79,30 @@ and now none is. With no pause from 1 s on, the scenario with slow gateways had 
 
 A limit of 1,024 preparations in a command would shorten the longest entry of a slow gateway, which was 69 ms. It was dropped, because the preparations would then be late at the same pause.
 
+## The second run
+
+Both drills ran once more with that change. **These hosts had much less steal, so the rows do not compare with the first run.**
+
+| Drill | p99, ms | Last takeover, s | Other results |
+|---|---|---|---|
+| `zone-loss` | 802, against a target of 250 | 15.6, and 14.5 at p99 | No violation, and no session lost or in jeopardy. The generators lagged by 9.6 ms at p99 |
+| `shard-recovery` | 55 and 78, against 50 | 12.2 | The first assignment took 17.8 s. No violation and no election |
+
+The slowest 1% of the reads of `zone-loss` waited 692 of 904 ms for their applier, and P5's limit is 16 s, so no time is left to trade for latency. Only a cheaper takeover or more CPU can gain both.
+In the first run one gateway spent 19.7 s of CPU in 12 s: 6.1 in apply, 5.1 on sockets, 3.0 in the flush and 0.9 on the handshakes of clients that had lost a gateway.
+
+**The override costs `mass-expiry` latency.** A budget of small sessions takes about three times as long as one of shards, so the least rate fills the appliers. These are single runs of five voters on 12 busy cores,
+whose generators lagged by 18 to 78 ms:
+
+| Version | First to last takeover, s after the crash | Bystanders' p99, ms |
+|---|---|---|
+| Before this entry | 9.6-13.8; 11.1-15.2 | 70; 75 |
+| With the pause alone | 10.7-14.4 | 91 |
+| With the override | 9.8-11.9; 10.2-12.4 | 138; 179. The load's own p99 was 403 and 487, against 87 before |
+| The same from 0.75 s of lateness on, counting at most 40 ms between slices | 10.7-14.2; 8.5-11.9 | 260; 234, on a machine that was busier still. Not kept |
+
+The least rate should follow the backlog's remaining work, so that a backlog that would end in time keeps the normal pace. The state does not count that work yet.
+
 ## The sessions that were lost while the workers stopped
 
 All 14 were on one generator, which lost 1.9 of its 4 cores to steal and needed 54 s to close its workers, against 7 s for the others. The cell was then nearly idle. Its last 26 workers inherited the group, up to 32,768
@@ -95,7 +119,7 @@ My first guess was that renewals waited behind closes in the cell. They did not 
 
 ## The primary role, and watches
 
-All eight transfers of the role in the last two runs of each drill left a voter with a `cpu_slowdown` of 1.7 to 2.5, which is the rule of [primary-placement](primary-placement.md) for steal. Two were during a takeover.
+All eight transfers of the role in the two runs of each drill before that one left a voter with a `cpu_slowdown` of 1.7 to 2.5, which is the rule of [primary-placement](primary-placement.md) for steal. Two were during a takeover.
 No local run had one.
 
 250,000 watches on 1,000 clients and five voters opened in 1.2, 1.2 and 1.3 s on 12 cores. On two shared cores they took 10 s to over 50 s, probably because their 50,000 progress notifications a second fill those.
