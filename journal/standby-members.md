@@ -28,8 +28,21 @@ in the member, so any crash is repaired by running the command again.
 | Sync each batch | The recovery point improves only if the standby region loses power at the same time |
 | Promote automatically | Two regions cannot tell a loss from a partition. An operator decides, and the members must have heard of no primary for 5 s |
 
-Members that have taken the step Restore no longer listen, so a repeated command asks the old voters itself. If it cannot reach them and has no `--planned`, it
-completes an earlier planned move as such, even a cancelled one. Two unplanned promotions of disjoint sets do not notice each other (standby-1). Only the first of two planned ones gets the seal.
+Members that have taken the step Restore no longer listen, so the command asks the old voters itself, and again every 2 s while it waits. The first version
+fixed "planned" in the step Restore. A move that was cancelled afterwards, and completed while the voters were unreachable, then printed "No write is lost", and
+the old voters deleted the lost writes. Now the step Initialize decides: without a confirmation of the seal, as in a plain `lockcell init`, the promotion is
+unplanned and has the full grant delay. A replaced voter also compares its own last revision with the promoted one before it gives up its data.
+
+Only the first of two planned promotions gets the seal. An unplanned one needs more than half of the registered standby members. A generation derived from the
+members' names was rejected: it orders two cells, but not by the time of their promotion. Sets that do not know each other remain (standby-1).
+
+If a member loses its disk after the others have taken the step Restore, nobody can send it a snapshot. The refusal then names the steps that form the cell from the others.
+
+| Open issue | Why the obvious fix was not made |
+|---|---|
+| standby-2 | A new client would have to wait for the standby members at each start, so a slow one would cost every client time |
+| standby-3 | The state records only the longest lease of all sessions. That of the lock holders needs a further field in its header |
+| standby-4 | Such a gateway is an entry of the membership, and a restored cell starts with its voters alone |
 
 ## The old region
 

@@ -61,6 +61,9 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	} else {
 		status.Promotion = getPromotion(replica.ReadIdentity(current.directory))
 	}
+	if status.Role == wire.RoleUninitialized && status.Promotion.GetIndex() != 0 {
+		status.Problem = wire.UnformedPromotionText
+	}
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
@@ -87,6 +90,9 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 	proposal := &peerwire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
 	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))
 	proposal.Floor = cmp.Or(proposal.Floor, proposal.TimeUnixUs)
+	if request.GetIsSealConfirmed() {
+		proposal.Promotion = &wire.Promotion{IsPlanned: true}
+	}
 	var response *wire.Response
 	wasUninitialized, wasProposed := false, false
 	for deadline := time.Now().Add(router.CallTimeout); ; time.Sleep(pollInterval) {

@@ -101,7 +101,9 @@ func (e *engine) receiveSuccessor(successor *peerwire.Genesis) {
 
 // leaveReplacedCell takes the place of the engine of a replaced voter, whose data directory is closed. With --role
 // standby it sets the data aside, so that the next engine follows the successor. Otherwise it waits until ctx ends.
-func (s *server) leaveReplacedCell(ctx context.Context, options datadir.Options, successor *peerwire.Genesis) error {
+func (s *server) leaveReplacedCell(
+	ctx context.Context, options datadir.Options, successor *peerwire.Genesis, hasLostWrites bool,
+) error {
 	callNode(s, func(n *node.Node) bool {
 		s.directory.current.Store(nil)
 		n.Step(node.Replaced{Successor: successor})
@@ -110,7 +112,7 @@ func (s *server) leaveReplacedCell(ctx context.Context, options datadir.Options,
 	cause := fmt.Sprintf("the cell was replaced by its promoted standby members, as generation %d", successor.Generation)
 	if s.config.Role == RoleStandby {
 		class := consensus.ErrLogConflict
-		if successor.Promotion.GetIsPlanned() {
+		if !hasLostWrites {
 			class = consensus.ErrDataLoss // The successor has every write, so the data need not be kept for good.
 		}
 		return s.setDataAside(options, fmt.Errorf("%w: %s", class, cause))

@@ -97,10 +97,11 @@ func (s *server) runEngine(ctx context.Context, opener *datadir.Opener, options 
 	switch identity := replica.ReadIdentity(directory); {
 	case identity.GetName() != s.config.Name: // The engine reports that.
 	case identity.Successor != nil:
+		hasLostWrites := s.config.Role == RoleStandby && replica.HasLostWrites(directory, identity.Successor)
 		if err := directory.Close(); err != nil {
 			return err
 		}
-		return s.leaveReplacedCell(ctx, options, identity.Successor)
+		return s.leaveReplacedCell(ctx, options, identity.Successor, hasLostWrites)
 	case replica.AwaitsRestore(identity):
 		return errors.Join(replica.RestoreInPlace(directory, directory.FlushState), directory.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/generation"
@@ -41,6 +42,13 @@ func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
 			return nil, refuse("the cell is sealed for a move to %s, which --endpoints does not list", sealedBy)
 		}
 	}
+	if omitted := listOmittedStandbys(members, plan); len(omitted) >= len(members) && !r.IsPlanned &&
+		r.MinGeneration == 0 {
+		return nil, refuse("--endpoints lists %d of the cell's %d standby members, expected more than half, because "+
+			"%s could also be promoted; add --after-generation with the generation of their cell, or with %d if "+
+			"you are sure that they will not be promoted",
+			len(members), len(members)+len(omitted), strings.Join(omitted, ", "), first.Generation)
+	}
 	_, _, err := generation.Choose(generation.Proposal{
 		TimeUnixUs: uint64(max(time.Now().UnixMicro(), 0)), EarlierGeneration: first.Generation,
 		MinGeneration: r.MinGeneration, IsRestored: true,
@@ -49,6 +57,20 @@ func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
 		return nil, refuse("--after-generation is too high: %w", err)
 	}
 	return plan, nil
+}
+
+// listOmittedStandbys returns the names of the standby members that any of members knows, and that plan lacks.
+func listOmittedStandbys(members []member, plan *wire.Promotion) (names []string) {
+	promoted := plan.MapAddresses()
+	for _, m := range members {
+		for _, listed := range m.Members {
+			if listed.IsStandby && promoted[listed.Name] == "" {
+				names = append(names, listed.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // freeze stops the members in following once the cell is sealed or silent. It returns the reason for the next wait.
@@ -107,8 +129,8 @@ func (r *run) checkReplacedCell(members []member) (isSealed bool, err error) {
 	return false, nil
 }
 
-// askReplacedVoters takes the place of checkReplacedCell if an earlier run has taken the step RESTORE, after which the
-// members no longer hear the voters.
+// askReplacedVoters takes the place of checkReplacedCell after the step RESTORE, when the members no longer hear the
+// voters.
 func (r *run) askReplacedVoters(ctx context.Context, plan *wire.Promotion) error {
 	var voters []member
 	for _, voter := range plan.ReplacedVoters {
@@ -117,18 +139,23 @@ func (r *run) askReplacedVoters(ctx context.Context, plan *wire.Promotion) error
 		}
 	}
 	_ = r.callAll(ctx, voters, newStatusRequest(), obstacleTimeout) // They are usually lost.
-	index := slices.IndexFunc(voters, func(m member) bool {
-		return m.GetCellId() == plan.CellId && m.GetRole() == wire.RolePrimary && m.GetReady()
-	})
-	if index < 0 && r.IsPlanned {
-		return r.reportObstacle(unconfirmedSealText, plan.Revision)
-	} else if index < 0 {
-		return nil
-	}
 	isSeal := func(condition *wire.HealthCondition) bool { return condition.Name == "cell_sealed" }
-	if primary := voters[index]; primary.Revision != plan.Revision || !slices.ContainsFunc(primary.Conditions, isSeal) {
-		return refuse("the cell has continued under the primary %s since an earlier run prepared %s at revision %d; "+
-			"restart those with empty data directories", primary.Name, FormatNames(plan), plan.Revision)
+	for _, voter := range voters {
+		switch {
+		case voter.GetCellId() != plan.CellId || !voter.Ready:
+		case voter.Role != wire.RolePrimary && voter.AppliedIndex < plan.Index: // It may not have applied the seal.
+		case voter.Revision != plan.Revision || !slices.ContainsFunc(voter.Conditions, isSeal):
+			return refuse("the cell has continued under the primary %s since %s were prepared at revision %d; "+
+				"restart those with empty data directories", voter.Primary, FormatNames(plan), plan.Revision)
+		case voter.Role == wire.RolePrimary:
+			r.sealConfirmedAt = time.Now()
+		}
+	}
+	if time.Since(r.sealConfirmedAt) > sealConfirmationTime {
+		r.sealConfirmedAt = time.Time{}
+		if r.IsPlanned {
+			return r.reportObstacle(unconfirmedSealText, plan.Revision)
+		}
 	}
 	return nil
 }
@@ -155,9 +182,7 @@ func (r *run) describeFinalState(plan *wire.Promotion, members []member) {
 	first := members[0]
 	plan.Index, plan.StateChecksum, plan.Revision = first.AppliedIndex, first.StateChecksum, first.Revision
 	plan.TimeUnixUs, plan.MinGeneration = first.Standby.AppliedTimeUnixUs, r.MinGeneration
-	if !plan.IsPlanned {
-		plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
-	}
+	plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
 	voterByName := map[string]*wire.PeerAddress{}
 	for _, m := range members {
 		for _, listed := range m.Members {

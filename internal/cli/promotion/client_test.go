@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // droppingConn discards what is written to it while isDropping is set.
@@ -65,6 +66,31 @@ func TestClientDialsNoStandbyDuringFailovers(t *testing.T) {
 			f.WaitUntilHealthy()
 		}
 		require.Zero(f.t, user.standbyDialCount.Load())
+	})
+}
+
+func TestNewClientThatReachesBothCellsUsesTheSuccessor(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.putAndReplicate("/file", "replicated")
+		f.cutOff(f.Replicas, f.Standbys)
+		f.putAndReplicate("/file", "lost")
+		f.promote(f.newOptions(f.Standbys))
+		standbyEndpoints := listEndpoints(f.Standbys)
+		dial := func(ctx context.Context, address string) (net.Conn, error) {
+			if slices.Contains(standbyEndpoints, address) {
+				time.Sleep(70 * time.Millisecond) // The round trip to the other region.
+			}
+			return f.Replicas[0].Dial(ctx, address)
+		}
+		user, err := f.TryNewClient(dial, append(f.Endpoints(), standbyEndpoints...)...)
+		if err != nil {
+			require.ErrorContains(f.t, err, "the endpoints belong to different cells")
+			knownissue.ExpectFailure(f.t, "standby-2", false)
+			return
+		}
+		file, err := user.Get(celltest.NewContext(f.t), "/file")
+		require.NoError(f.t, err)
+		knownissue.ExpectFailure(f.t, "standby-2", string(file.Content) == "replicated")
 	})
 }
 

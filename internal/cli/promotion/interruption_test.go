@@ -1,6 +1,7 @@
 package promotion_test
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"testing"
@@ -109,12 +110,132 @@ func TestRestoredMembersDoNotReplaceACellThatHasReturned(t *testing.T) {
 	})
 }
 
-func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
+// restoreAndCancelMove returns once the cell has acknowledged a write that the restored standby members lack.
+func (f *fixture) restoreAndCancelMove(options promotion.Options) {
+	time.Sleep(addressPropagationTime)
+	f.interruptPromotion(options, 7)
+	require.Contains(f.t, f.getStatus(f.Standbys[0]).Problem, "repeat `lockcell promote`")
+	f.cancelMove()
+}
+
+func (f *fixture) cancelMove() {
+	_, err := f.writer.RemoveMember(celltest.NewContext(f.t), f.Standbys[0].Name)
+	require.NoError(f.t, err)
+	f.putAndReplicate("/file", "after the cancellation")
+}
+
+// requireKeptWrites restarts the voters as standby members of the new cell.
+func (f *fixture) requireKeptWrites() {
+	f.t.Helper()
+	for _, voter := range f.Replicas {
+		f.waitForStatus(voter, hasRole(wire.RoleReplaced))
+		f.restartAsStandby(voter)
+	}
+	f.waitUntilReady(f.Replicas...)
+	for _, voter := range f.Replicas {
+		require.NotNil(f.t, findCondition(f.getStatus(voter), "writes_lost"), voter.Name)
+	}
+}
+
+func TestMoveWithoutAConfirmedSealCompletesAsAnUnplannedOne(t *testing.T) {
+	for name, formCell := range map[string]func(*fixture){
+		"promote": func(f *fixture) { f.promote(f.newOptions(f.Standbys)) },
+		"init":    func(f *fixture) { require.NoError(f.t, f.Standbys[1].InitializeCell(celltest.NewContext(f.t))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCell(t, func(f *fixture) {
+				options := f.newPlannedOptions(f.Standbys)
+				options.GrantDelay = 2 * time.Minute
+				f.restoreAndCancelMove(options)
+				stopAll(f.Replicas)
+				f.requireRefusal(options, "no voter confirms that it is sealed")
+				formCell(f)
+				require.False(f.t, f.promote(f.newOptions(f.Standbys)).Promotion.IsPlanned)
+				f.requireRefusal(options, "already promoted without --planned")
+				time.Sleep(2 * wire.DefaultSessionLease)
+				require.NotNil(f.t, findCondition(f.getStatus(f.Standbys[0]), "grants_suspended"))
+				startAll(f.Replicas)
+				f.requireKeptWrites()
+			})
+		})
+	}
+}
+
+func TestRunNoticesACancellationWhileItWaits(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
+		time.Sleep(addressPropagationTime)
+		options := f.newPlannedOptions(f.Standbys)
+		call, isCancelled := options.Call, false
+		options.Call = func(ctx context.Context, endpoint string, request *wire.Request) (*wire.Response, error) {
+			if request.GetInitializeCell() == nil || isCancelled {
+				return call(ctx, endpoint, request)
+			}
+			isCancelled = true
+			f.cancelMove()
+			time.Sleep(2 * time.Second)
+			return nil, context.DeadlineExceeded
+		}
+		f.requireRefusal(options, "the cell has continued")
+	})
+}
+
+func TestVotersKeepTheWritesOfAMoveThatWasCancelledTooLate(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		time.Sleep(addressPropagationTime)
+		f.interruptPromotion(f.newPlannedOptions(f.Standbys), 7)
+		f.cutOff(f.Replicas, f.Standbys)
+		require.True(f.t, f.promote(f.newPlannedOptions(f.Standbys)).Promotion.IsPlanned)
+		f.cancelMove()
+		f.SetRules()
+		f.requireKeptWrites()
+	})
+}
+
+func (f *fixture) addSecondStandbySet() {
+	for range 3 {
+		f.AddStandby().Start()
+	}
+	f.waitUntilReady(f.Standbys...)
+	time.Sleep(time.Second) // Each member applies the registrations of the others.
+}
+
+func TestUnplannedPromotionNeedsAMajorityOfTheStandbysOrAGeneration(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.addSecondStandbySet()
+		stopAll(f.Replicas)
+		f.cutOff(f.Standbys[:3], f.Standbys[3:])
+		for index, selected := range []members{f.Standbys[:3], f.Standbys[3:]} {
+			options := f.newOptions(selected)
+			f.requireRefusal(options, "lists 3 of the cell's 6 standby members, expected more than half")
+			options.MinGeneration = uint64(index + 1)
+			require.Equal(f.t, options.MinGeneration, f.promote(options).Generation)
+		}
+	})
+}
+
+func TestPromotionsOfRemovedAndOfRegisteredStandbysAreOrdered(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		removed := f.Standbys[:3]
+		stopAll(removed)
+		for _, standby := range removed {
+			_, err := f.writer.RemoveMember(celltest.NewContext(f.t), standby.Name)
+			require.NoError(f.t, err)
+		}
 		for range 3 {
 			f.AddStandby().Start()
 		}
-		f.waitUntilReady(f.Standbys...)
+		f.waitUntilReady(f.Standbys[3:]...)
+		stopAll(f.Replicas)
+		startAll(removed)
+		first := f.promote(f.newOptions(removed))
+		second, err := f.tryPromotion(f.newOptions(f.Standbys[3:]))
+		knownissue.ExpectFailure(f.t, "standby-1", err != nil || second.Status.Generation > first.Generation)
+	})
+}
+
+func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.addSecondStandbySet()
 		var failures [2]error
 		var runs sync.WaitGroup
 		for index := range failures {
@@ -129,27 +250,13 @@ func TestOneOfTwoConcurrentMovesIsRefused(t *testing.T) {
 	})
 }
 
-func TestUnplannedPromotionsOfDisjointSetsAreOrdered(t *testing.T) {
-	runWithCell(t, func(f *fixture) {
-		for range 3 {
-			f.AddStandby().Start()
-		}
-		f.waitUntilReady(f.Standbys...)
-		stopAll(f.Replicas)
-		f.cutOff(f.Standbys[:3], f.Standbys[3:])
-		first := f.promote(f.newOptions(f.Standbys[:3]))
-		second, err := f.tryPromotion(f.newOptions(f.Standbys[3:]))
-		knownissue.ExpectFailure(f.t, "standby-1", err != nil || second.Status.Generation > first.Generation)
-	})
-}
-
 func TestRestoredMembersFormACellAfterTheLossOfTheLastUnrestoredOne(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
 		f.putAndReplicate("/file", "content")
 		stopAll(f.Replicas)
 		time.Sleep(wire.PromotionSilence)
 		f.interruptPromotion(f.newOptions(f.Standbys), 5)
-		var restored members
+		var restored, emptied members
 		peers := map[string]string{}
 		for _, standby := range f.Standbys {
 			if f.getStatus(standby).Promotion.Index != 0 {
@@ -158,6 +265,7 @@ func TestRestoredMembersFormACellAfterTheLossOfTheLastUnrestoredOne(t *testing.T
 				standby.Stop()
 				replaceDisk(standby, disktest.NewFS())
 				standby.Start()
+				emptied = append(emptied, standby)
 			}
 		}
 		f.requireRefusal(f.newPlannedOptions(f.Standbys), "already promoted without --planned")
@@ -170,5 +278,18 @@ func TestRestoredMembersFormACellAfterTheLossOfTheLastUnrestoredOne(t *testing.T
 		startAll(restored)
 		celltest.WaitUntil(f.t, func() error { return restored[0].InitializeCell(celltest.NewContext(f.t)) })
 		f.requireContent("/file", "content")
+
+		added := emptied[0]
+		added.Stop()
+		added.Role, peers[added.Name] = server.RoleVoter, added.Peers[added.Name]
+		added.Peers = peers
+		replaceDisk(added, disktest.NewFS())
+		added.Start()
+		_, err := f.writer.AddMember(celltest.NewContext(f.t), added.Name, peers[added.Name])
+		require.NoError(f.t, err)
+		f.waitUntilReady(added)
+		time.Sleep(5 * time.Second) // The learner becomes a voter.
+		restored[0].Stop()
+		f.putAndReplicate("/file", "with the added voter")
 	})
 }

@@ -22,6 +22,10 @@ const (
 	callTimeout  = 15 * time.Second
 	// obstacleTimeout is how long a run that has changed nothing tolerates what a restart or a failover can explain.
 	obstacleTimeout = 2 * time.Second
+	// cellCheckInterval is the time after which a run checks the replaced cell again, until the new one is formed.
+	cellCheckInterval = 2 * time.Second
+	// sealConfirmationTime is how long a confirmation of the seal counts while no voter answers.
+	sealConfirmationTime = 15 * time.Second
 )
 
 // Options describe one run.
@@ -69,8 +73,9 @@ type run struct {
 	startedAt time.Time
 	// hasChanged is set before the first step is sent.
 	hasChanged bool
-	// isCellChecked says that this run has found the replaced cell sealed or silent.
-	isCellChecked bool
+	// cellCheckedAt is when this run last found the replaced cell sealed or silent, and sealConfirmedAt when sealed.
+	// The latter is zero if that confirmation has expired.
+	cellCheckedAt, sealConfirmedAt time.Time
 	// clientAddressByName keeps what the members forget in the step FREEZE.
 	clientAddressByName map[string]string
 	// wasSilent has the names of the members that were without a primary for wire.PromotionSilence during this run.
@@ -140,7 +145,10 @@ func (r *run) takeStep(ctx context.Context) (*wire.ReplicaStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.isCellChecked = true
+	r.cellCheckedAt = time.Now()
+	if plan.IsPlanned {
+		r.sealConfirmedAt = r.cellCheckedAt
+	}
 	r.describeFinalState(plan, members)
 	return nil, r.sendStep(ctx, members, wire.Promote_RESTORE, plan)
 }
@@ -219,11 +227,11 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 			"repeat the command without --planned to accept that", restored.Name, plan.Revision)
 	}
 	isFormed := slices.ContainsFunc(members, func(m member) bool { return m.Standby == nil && m.CellId != 0 })
-	if !isFormed && !r.isCellChecked {
+	if !isFormed && time.Since(r.cellCheckedAt) > cellCheckInterval {
 		if err := r.askReplacedVoters(ctx, plan); err != nil {
 			return nil, err
 		}
-		r.isCellChecked = true
+		r.cellCheckedAt = time.Now()
 	}
 	for _, m := range members {
 		switch {
@@ -233,7 +241,8 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 		}) && (m.AppliedIndex == 0 && m.Role == wire.RoleStandby || m.AppliedIndex > plan.Index):
 			return nil, r.reportObstacle("%s no longer has the state at index %d to which %s is promoted. If the old "+
 				"cell serves, restart %[3]s with an empty data directory. Otherwise restart the other members "+
-				"with --role voter and only those in --peers, and run `lockcell init` and `lockcell member add`",
+				"with --role voter and only those in --peers, and run `lockcell init` on them. Then restart %[1]s "+
+				"with --role voter, an empty data directory and all in --peers, and run `lockcell member add`",
 				m.Name, plan.Index, restored.Name)
 		case m.Promotion.HasMembersOf(plan):
 			return nil, r.sendStep(ctx, []member{m}, wire.Promote_RESTORE, plan)
@@ -244,7 +253,8 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 	}
 	if !isFormed {
 		r.hasChanged = true
-		request := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{}}}
+		initialization := &wire.InitializeCell{IsSealConfirmed: !r.sealConfirmedAt.IsZero()}
+		request := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: initialization}}
 		return nil, cmp.Or(r.callAll(ctx, members[:1], request, callTimeout), errors.New("the cell is being formed"))
 	}
 	for _, m := range members {

@@ -20,6 +20,7 @@ import (
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
@@ -69,6 +70,45 @@ func TestPromotionTakesTheMostCurrentStateAndKeepsItsVoters(t *testing.T) {
 		f.waitForStatus(f.Standbys[0], func(s *wire.ReplicaStatus) bool { return s.Ready && s.Standby == nil })
 		f.Standbys[1].Stop()
 		f.requireContent("/file", "4")
+	})
+}
+
+func TestGatewayThatRestartsAfterTheLossFollowsThePromotion(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		gateway := f.AddGateway()
+		gateway.Start()
+		f.waitUntilReady(gateway)
+		stopAll(append(members{gateway}, f.Replicas...))
+		cellID := f.promote(f.newOptions(f.Standbys)).CellId
+		gateway.Start()
+		f.waitForStatus(gateway, func(s *wire.ReplicaStatus) bool { return s.Ready && s.CellId == cellID })
+	})
+}
+
+func TestAddedGatewayFollowsThePromotion(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		gateway := f.AddGateway()
+		gateway.Role, gateway.Peers = server.RoleVoter, maps.Clone(gateway.Peers)
+		gateway.Peers[gateway.Name] = gateway.PeerAddress
+		gateway.Start()
+		_, err := f.writer.AddGatewayOnlyMember(celltest.NewContext(f.t), gateway.Name, gateway.PeerAddress)
+		require.NoError(f.t, err)
+		f.waitUntilReady(gateway)
+		cellID := f.promote(f.newPlannedOptions(f.Standbys)).CellId
+		time.Sleep(10 * time.Second)
+		status := f.getStatus(gateway)
+		knownissue.ExpectFailure(f.t, "standby-4", status.Ready && status.CellId == cellID)
+	})
+}
+
+func TestSessionWithoutLocksDoesNotProlongTheGrantDelay(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		_, err := f.writer.NewSession(celltest.NewContext(f.t), client.WithLease(time.Minute))
+		require.NoError(f.t, err)
+		f.promote(f.newPlannedOptions(f.Standbys))
+		require.NotNil(f.t, findCondition(f.getStatus(f.Standbys[0]), "grants_suspended"))
+		time.Sleep(2 * wire.DefaultSessionLease)
+		knownissue.ExpectFailure(f.t, "standby-3", findCondition(f.getStatus(f.Standbys[0]), "grants_suspended") == nil)
 	})
 }
 
@@ -147,6 +187,16 @@ func (f *fixture) moveUnderLoad(selected members, generation uint64) {
 	}
 }
 
+// restartAsStandby makes voter follow the promoted standby members.
+func (f *fixture) restartAsStandby(voter *servertest.Replica) {
+	voter.Stop()
+	voter.Role, voter.Peers = server.RoleStandby, maps.Clone(voter.Peers)
+	for _, promoted := range f.Standbys {
+		voter.Peers[promoted.Name] = promoted.Peers[promoted.Name]
+	}
+	voter.Start()
+}
+
 func TestPlannedMovesLoseNoWrite(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
 		const delay = 35 * time.Millisecond
@@ -154,14 +204,12 @@ func TestPlannedMovesLoseNoWrite(t *testing.T) {
 		f.moveUnderLoad(f.Standbys, 1)
 		for _, voter := range f.Replicas {
 			f.waitForStatus(voter, hasRole(wire.RoleReplaced))
-			voter.Stop()
-			voter.Role, voter.Peers = server.RoleStandby, maps.Clone(voter.Peers)
-			for _, promoted := range f.Standbys {
-				voter.Peers[promoted.Name] = promoted.Peers[promoted.Name]
-			}
-			voter.Start()
+			f.restartAsStandby(voter)
 		}
 		f.waitUntilReady(f.Replicas...)
+		for _, voter := range f.Replicas {
+			require.Nil(f.t, findCondition(f.getStatus(voter), "writes_lost"))
+		}
 		f.moveUnderLoad(f.Replicas, 2)
 		for _, standby := range f.Standbys { // They need no restart to become standby members again.
 			f.waitForStatus(standby, func(s *wire.ReplicaStatus) bool { return s.Ready && s.Standby != nil })

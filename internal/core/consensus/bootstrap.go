@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
@@ -80,6 +81,10 @@ func (n *Node) Initialize(proposal *peerwire.Genesis) *wire.Error {
 		Membership: membership, AncestorIds: n.restored.GetAncestorIds(), ReplacesCell: n.replacesCell(),
 		TimeUnixUs: proposal.TimeUnixUs, FirstLogIndex: max(proposal.FirstLogIndex, 1),
 		StateFormat: n.chooseFirstStateFormat(), Promotion: n.restored.GetPromotion(),
+	}
+	if genesis.Promotion.GetIsPlanned() && !proposal.Promotion.GetIsPlanned() {
+		genesis.Promotion = proto.CloneOf(genesis.Promotion)
+		genesis.Promotion.IsPlanned = false // The move may have been cancelled since the restore.
 	}
 	if failure := n.chooseGeneration(genesis, proposal); failure != nil {
 		return failure

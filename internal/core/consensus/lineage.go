@@ -122,10 +122,14 @@ func (n *Node) chooseGeneration(genesis, request *peerwire.Genesis) *wire.Error 
 
 // NewInitialize returns the first entry of the cell of genesis.
 func NewInitialize(genesis *peerwire.Genesis) *logwire.Initialize {
-	return &logwire.Initialize{
+	entry := &logwire.Initialize{
 		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
 		Generation: genesis.Generation, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
 	}
+	if !genesis.Promotion.GetIsPlanned() { // A sealed state knows every lease.
+		entry.GrantDelayMs = genesis.Promotion.GetGrantDelayMs()
+	}
+	return entry
 }
 
 func appendMissingIDs(ids, addedIDs []uint64) []uint64 {

@@ -217,6 +217,9 @@ func (n *Node) flushCore() {
 	if n.isRetiring && current.Core != nil {
 		current.Core.Retire()
 	}
+	if current.Subscriber != nil && n.view.Primary == "" {
+		current.Subscriber.SetStoredSubscribers(n.machine.GetSubscribers())
+	}
 	current.Member.Flush()
 	if cause := current.Member.StopReason(); cause != nil {
 		if replacement, ok := errors.AsType[*subscriber.ReplacementError](cause); ok {

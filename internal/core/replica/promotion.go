@@ -56,8 +56,7 @@ func RestoreInPlace(disk Disk, flushState func() error) error {
 		LineageIDs: consensus.ListLineageIDs(identity.Genesis), MinGeneration: promotion.MinGeneration,
 		Promotion: promotion,
 	}
-	grantDelay := max(time.Duration(promotion.GrantDelayMs)*time.Millisecond, position.GrantDelay)
-	if _, err := DetachState(disk.Store(), restore, grantDelay); err != nil {
+	if _, err := DetachState(disk.Store(), restore, position.GrantDelay); err != nil {
 		return err
 	}
 	if err := flushState(); err != nil {
@@ -70,6 +69,16 @@ func RestoreInPlace(disk Disk, flushState func() error) error {
 		return err
 	}
 	return saveIdentity(disk, &peerwire.Identity{Name: identity.Name, Promotion: promotion})
+}
+
+// HasLostWrites reports whether disk, which is that of a replaced voter, may have writes that successor lacks. It
+// applies the rest of the log, so the voter must never serve again.
+func HasLostWrites(disk Disk, successor *peerwire.Genesis) bool {
+	if !successor.Promotion.GetIsPlanned() || ReplayLog(disk.Store(), disk, disk.Log().LastIndex()) != nil {
+		return true
+	}
+	position, err := state.ReadPosition(disk.Store())
+	return err != nil || position.Revision > successor.Promotion.Revision
 }
 
 // computeRestoredDigest returns consensus.StoredState.StateDigest. The metadata of a promoted state has the checksum of

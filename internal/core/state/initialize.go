@@ -49,7 +49,8 @@ func (m *Machine) initialize(entry *logwire.Initialize) {
 		*counter = max(*counter, minCounter)
 	}
 	if h.IsRestored {
-		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+h.GetMinGrantDelay())
+		grantDelay := max(h.GetMinGrantDelay(), time.Duration(entry.GrantDelayMs)*time.Millisecond)
+		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+grantDelay)
 		// The cell does not serve yet, and must then show no ephemeral file of the old one.
 		m.tx.Work.BeginStep(txn.UnlimitedWork)
 		for _, ended := range m.sessions.ListInOrder() {

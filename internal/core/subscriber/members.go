@@ -88,6 +88,7 @@ func (c *Core) updateCandidates() {
 	for _, listed := range usable.Subscribers {
 		addressByName[listed.Name] = cmp.Or(addressByName[listed.Name], listed.PeerAddress)
 	}
+	c.visitStandbys(func(name, peerAddress string) { addressByName[name] = cmp.Or(addressByName[name], peerAddress) })
 	if c.IsFrozen() {
 		maps.Copy(addressByName, c.identity.Promotion.MapAddresses())
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/state/registry"
+	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -20,6 +22,8 @@ type standby struct {
 	roundTrip time.Duration
 	// The member has stored and verified what its parent had confirmed at currentAt. It is the start until then.
 	currentAt time.Duration
+	// stored has the registrations of the applied state. They replace the directory until a parent has sent one.
+	stored *registry.Listing
 	// voterNames are the contacts from which a frozen member learns whether its cell serves.
 	voterNames []string
 	// sealConfirmedUntil ends the effect of a voter's latest report of the same seal.
@@ -30,6 +34,33 @@ type standby struct {
 
 // IsStandby returns Options.IsStandby.
 func (c *Core) IsStandby() bool { return c.options.IsStandby }
+
+// SetStoredSubscribers takes the registrations of the applied state, in which a subscriber that restarts after the loss
+// of the voters finds the standby members.
+func (c *Core) SetStoredSubscribers(listing *registry.Listing) {
+	if c.log.Directory() == nil && listing != c.standby.stored {
+		c.standby.stored = listing
+		c.updateCandidates()
+	}
+}
+
+// visitStandbys passes the other standby members of the cell.
+func (c *Core) visitStandbys(visit func(name, peerAddress string)) {
+	visitRegistration := func(listed *logwire.Registration) {
+		if listed.IsStandby && listed.Name != c.options.Name {
+			visit(listed.Name, listed.PeerAddress)
+		}
+	}
+	if directory := c.log.Directory(); directory != nil {
+		for _, listed := range directory.Subscribers {
+			visitRegistration(listed)
+		}
+	} else if c.standby.stored != nil {
+		for _, listed := range c.standby.stored.Subscribers {
+			visitRegistration(listed.Registration)
+		}
+	}
+}
 
 // getLagMs returns the lag of a gateway behind its parent, or that of a standby member with the distance included.
 func (c *Core) getLagMs() uint32 {

@@ -159,11 +159,7 @@ func (c *Core) visitContacts(visit func(name string)) {
 	if c.now-c.standby.heardPrimaryAt < successorSearchDelay {
 		return
 	}
-	for _, listed := range c.log.Directory().GetSubscribers() {
-		if listed.IsStandby && listed.Name != c.options.Name {
-			visit(listed.Name)
-		}
-	}
+	c.visitStandbys(func(name, _ string) { visit(name) })
 }
 
 func (c *Core) sendSubscriptions() {

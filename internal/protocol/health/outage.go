@@ -20,6 +20,8 @@ func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string 
 		return "no endpoint answers; check --endpoints and the TLS flags, or start a local cell with 'lockcell dev'"
 	case current.Role == wire.RoleUninitialized && explainMissingData(GetAnswers(endpoints)) != "":
 		return explainMissingData(GetAnswers(endpoints))
+	case current.Problem == wire.UnformedPromotionText:
+		return fmt.Sprintf("%s reports that %s", current.Name, current.Problem)
 	case current.Role == wire.RoleUninitialized && !strings.Contains(current.Problem, wire.SilentPeerText):
 		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
 	case current.Role == wire.RoleUninitialized:

@@ -319,7 +319,9 @@ type Initialize struct {
 	// From format 5 on: clients of an earlier cell may hold locks, so a cell that was not restored delays its grants.
 	ReplacesCell bool `protobuf:"varint,5,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
 	// From format 6 on. floor is then final, because it includes the generation.
-	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// From format 6 on: a restored cell grants no lock for at least this long.
+	GrantDelayMs  uint32 `protobuf:"varint,7,opt,name=grant_delay_ms,json=grantDelayMs,proto3" json:"grant_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *Initialize) GetReplacesCell() bool {
 func (x *Initialize) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Initialize) GetGrantDelayMs() uint32 {
+	if x != nil {
+		return x.GrantDelayMs
 	}
 	return 0
 }
@@ -759,7 +768,7 @@ const file_log_proto_rawDesc = "" +
 	"\fMemberChange\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x121\n" +
-	"\arequest\x18\x03 \x01(\v2\x17.lockcell.v1.AdministerR\arequest\"\xb2\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x17.lockcell.v1.AdministerR\arequest\"\xd8\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
@@ -769,7 +778,8 @@ const file_log_proto_rawDesc = "" +
 	"\rreplaces_cell\x18\x05 \x01(\bR\freplacesCell\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generationJ\x04\b\x02\x10\x03\"\x89\x01\n" +
+	"generation\x12$\n" +
+	"\x0egrant_delay_ms\x18\a \x01(\rR\fgrantDelayMsJ\x04\b\x02\x10\x03\"\x89\x01\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +

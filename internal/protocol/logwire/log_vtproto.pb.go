@@ -249,6 +249,11 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrantDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantDelayMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -702,6 +707,9 @@ func (m *Initialize) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.GrantDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1456,6 +1464,25 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantDelayMs", wireType)
+			}
+			m.GrantDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2919,6 +2946,25 @@ func (m *Initialize) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantDelayMs", wireType)
+			}
+			m.GrantDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9881,9 +9881,12 @@ type InitializeCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Revisions, sequencers and session IDs start above it. 0 selects the Unix time in microseconds.
 	// Any other value is also the first log index.
-	Floor         uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floor uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Set by `lockcell promote` if the replaced cell is still sealed. Otherwise a planned promotion becomes an unplanned
+	// one, because the move may have been cancelled since the step RESTORE.
+	IsSealConfirmed bool `protobuf:"varint,2,opt,name=is_seal_confirmed,json=isSealConfirmed,proto3" json:"is_seal_confirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InitializeCell) Reset() {
@@ -9921,6 +9924,13 @@ func (x *InitializeCell) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *InitializeCell) GetIsSealConfirmed() bool {
+	if x != nil {
+		return x.IsSealConfirmed
+	}
+	return false
 }
 
 // ConfirmDisk declares that the disk of the receiving replica is its latest, so that its vote counts
@@ -10039,7 +10049,7 @@ type Promotion struct {
 	// The replaced cell was sealed, so no write is lost.
 	IsPlanned      bool           `protobuf:"varint,7,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	ReplacedVoters []*PeerAddress `protobuf:"bytes,8,rep,name=replaced_voters,json=replacedVoters,proto3" json:"replaced_voters,omitempty"`
-	// As the options of a restore.
+	// As the options of a restore. grant_delay_ms has no effect on a cell that is formed with is_planned.
 	MinGeneration uint64 `protobuf:"varint,9,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	GrantDelayMs  uint32 `protobuf:"varint,10,opt,name=grant_delay_ms,json=grantDelayMs,proto3" json:"grant_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -12236,9 +12246,10 @@ const file_client_proto_rawDesc = "" +
 	"\x10lock_claim_count\x18\x05 \x01(\x04R\x0elockClaimCount\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x06 \x01(\x04R\treadIndex\"\v\n" +
-	"\tGetStatus\"&\n" +
+	"\tGetStatus\"R\n" +
 	"\x0eInitializeCell\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"7\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12*\n" +
+	"\x11is_seal_confirmed\x18\x02 \x01(\bR\x0fisSealConfirmed\"7\n" +
 	"\vConfirmDisk\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"\xaf\x01\n" +
 	"\aPromote\x12-\n" +

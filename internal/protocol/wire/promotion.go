@@ -9,6 +9,8 @@ import (
 const (
 	// PromotionSilence is how long a standby member must not have heard of a primary before an unplanned promotion.
 	PromotionSilence = 5 * time.Second
+	// UnformedPromotionText is the problem of a member between the step RESTORE and the formation of its cell.
+	UnformedPromotionText = "the member is promoted, but its cell is not formed: repeat `lockcell promote`"
 	// maxReplacedVoterCount exceeds the size of any membership.
 	maxReplacedVoterCount = 256
 )

@@ -220,11 +220,21 @@ func (c *Cell) NewClientWithDialer(
 	dial func(ctx context.Context, address string) (net.Conn, error), endpoints ...string,
 ) *client.Client {
 	c.t.Helper()
+	connected, err := c.TryNewClient(dial, endpoints...)
+	require.NoError(c.t, err)
+	return connected
+}
+
+// TryNewClient is NewClientWithDialer for a test that expects an error.
+func (c *Cell) TryNewClient(
+	dial func(ctx context.Context, address string) (net.Conn, error), endpoints ...string,
+) (*client.Client, error) {
 	ctx := clock.WithReader(celltest.NewContext(c.t), c.environment.ReadClock)
 	connected, err := client.New(ctx, client.Config{Endpoints: endpoints, Dialer: dial})
-	require.NoError(c.t, err)
-	c.t.Cleanup(connected.Abort)
-	return connected
+	if err == nil {
+		c.t.Cleanup(connected.Abort)
+	}
+	return connected, err
 }
 
 // WaitUntilHealthy waits until the running replicas are ready and follow one primary.
