@@ -38,11 +38,13 @@ members' names was rejected: it orders two cells, but not by the time of their p
 
 If a member loses its disk after the others have taken the step Restore, nobody can send it a snapshot. The refusal then names the steps that form the cell from the others.
 
+A planned move first delayed grants for the longest lease of any session, which was 60 s after one write of a Java or Python client. A sealed state has every
+holder, so only their leases count now. After a loss, any session may have acquired a lock since, so all count.
+
 | Open issue | Why the obvious fix was not made |
 |---|---|
 | standby-2 | A new client would have to wait for the standby members at each start, so a slow one would cost every client time |
-| standby-3 | The state records only the longest lease of all sessions. That of the lock holders needs a further field in its header |
-| standby-4 | Such a gateway is an entry of the membership, and a restored cell starts with its voters alone |
+| standby-3 | Such a gateway is an entry of the membership, and a restored cell starts with its voters alone |
 
 ## The old region
 

@@ -3,6 +3,7 @@ package promotion_test
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 // addressPropagationTime lets the standby members of a new cell learn the client addresses of its voters.
@@ -159,6 +161,20 @@ func TestMoveWithoutAConfirmedSealCompletesAsAnUnplannedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefusalNamesTheMemberWithWritesAfterACancelledMove(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.interruptPromotion(f.newPlannedOptions(f.Standbys), 5)
+		f.cancelMove()
+		following := slices.DeleteFunc(slices.Clone(f.Standbys), func(standby *servertest.Replica) bool {
+			return f.getStatus(standby).Promotion.GetIndex() != 0
+		})
+		f.waitUntilReady(following...)
+		stopAll(f.Replicas)
+		remedy := "`lockcell backup extract` on the data directory of " + following[0].Name
+		f.requireRefusal(f.newOptions(f.Standbys), remedy)
+	})
 }
 
 func TestRunNoticesACancellationWhileItWaits(t *testing.T) {

@@ -233,12 +233,19 @@ func (r *run) finish(ctx context.Context, members []member, restored member) (*w
 		}
 		r.cellCheckedAt = time.Now()
 	}
+	isAhead := func(m member) bool { return m.Standby != nil && m.AppliedIndex > plan.Index }
+	if index := slices.IndexFunc(members, isAhead); index >= 0 && !isFormed {
+		return nil, r.reportObstacle("%s has followed the old cell beyond index %d, to which %s is promoted. If the "+
+			"old cell serves, restart %[3]s with an empty data directory. Otherwise stop the members, run "+
+			"`lockcell backup extract` on the data directory of %[1]s, and restore that backup file",
+			members[index].Name, plan.Index, restored.Name)
+	}
 	for _, m := range members {
 		switch {
 		case isFormed || m.Standby == nil || m.Promotion.GetIndex() != 0:
 		case !slices.ContainsFunc(members, func(source member) bool {
 			return source.Standby != nil && source.AppliedIndex == plan.Index
-		}) && (m.AppliedIndex == 0 && m.Role == wire.RoleStandby || m.AppliedIndex > plan.Index):
+		}) && m.AppliedIndex == 0 && m.Role == wire.RoleStandby:
 			return nil, r.reportObstacle("%s no longer has the state at index %d to which %s is promoted. If the old "+
 				"cell serves, restart %[3]s with an empty data directory. Otherwise restart the other members "+
 				"with --role voter and only those in --peers, and run `lockcell init` on them. Then restart %[1]s "+

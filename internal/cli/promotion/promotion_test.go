@@ -97,19 +97,27 @@ func TestAddedGatewayFollowsThePromotion(t *testing.T) {
 		cellID := f.promote(f.newPlannedOptions(f.Standbys)).CellId
 		time.Sleep(10 * time.Second)
 		status := f.getStatus(gateway)
-		knownissue.ExpectFailure(f.t, "standby-4", status.Ready && status.CellId == cellID)
+		knownissue.ExpectFailure(f.t, "standby-3", status.Ready && status.CellId == cellID)
 	})
 }
 
-func TestSessionWithoutLocksDoesNotProlongTheGrantDelay(t *testing.T) {
-	runWithCell(t, func(f *fixture) {
-		_, err := f.writer.NewSession(celltest.NewContext(f.t), client.WithLease(time.Minute))
-		require.NoError(f.t, err)
-		f.promote(f.newPlannedOptions(f.Standbys))
-		require.NotNil(f.t, findCondition(f.getStatus(f.Standbys[0]), "grants_suspended"))
-		time.Sleep(2 * wire.DefaultSessionLease)
-		knownissue.ExpectFailure(f.t, "standby-3", findCondition(f.getStatus(f.Standbys[0]), "grants_suspended") == nil)
-	})
+func TestGrantDelayOfAMoveCoversOnlyTheLeasesOfHolders(t *testing.T) {
+	for _, holdsLock := range []bool{false, true} {
+		runWithCell(t, func(f *fixture) {
+			const lease = 3 * wire.DefaultSessionLease
+			session, err := f.writer.NewSession(celltest.NewContext(f.t), client.WithLease(lease))
+			require.NoError(f.t, err)
+			if holdsLock {
+				_, err := session.TryAcquire(celltest.NewContext(f.t), "/lock")
+				require.NoError(f.t, err)
+			}
+			f.promote(f.newPlannedOptions(f.Standbys))
+			isSuspended := func() bool { return findCondition(f.getStatus(f.Standbys[0]), "grants_suspended") != nil }
+			require.True(f.t, isSuspended())
+			time.Sleep(lease - 2*time.Second)
+			require.Equal(f.t, holdsLock, isSuspended())
+		})
+	}
 }
 
 func TestMemberThatLacksTheOthersLogGetsASnapshot(t *testing.T) {

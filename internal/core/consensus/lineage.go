@@ -126,7 +126,8 @@ func NewInitialize(genesis *peerwire.Genesis) *logwire.Initialize {
 		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
 		Generation: genesis.Generation, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
 	}
-	if !genesis.Promotion.GetIsPlanned() { // A sealed state knows every lease.
+	entry.IsSealed = genesis.Promotion.GetIsPlanned()
+	if !entry.IsSealed {
 		entry.GrantDelayMs = genesis.Promotion.GetGrantDelayMs()
 	}
 	return entry

@@ -49,8 +49,7 @@ func (m *Machine) initialize(entry *logwire.Initialize) {
 		*counter = max(*counter, minCounter)
 	}
 	if h.IsRestored {
-		grantDelay := max(h.GetMinGrantDelay(), time.Duration(entry.GrantDelayMs)*time.Millisecond)
-		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+grantDelay)
+		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+m.computeGrantDelay(entry))
 		// The cell does not serve yet, and must then show no ephemeral file of the old one.
 		m.tx.Work.BeginStep(txn.UnlimitedWork)
 		for _, ended := range m.sessions.ListInOrder() {
@@ -65,6 +64,20 @@ func (m *Machine) initialize(entry *logwire.Initialize) {
 	}
 	h.IsInitialized, h.IsRestored = true, false
 	m.tx.DropWatchHistory()
+}
+
+// computeGrantDelay returns for how long a holder of the replaced cell may still rely on its lock.
+func (m *Machine) computeGrantDelay(entry *logwire.Initialize) time.Duration {
+	if !entry.IsSealed {
+		return max(m.tx.Header.GetMinGrantDelay(), time.Duration(entry.GrantDelayMs)*time.Millisecond)
+	}
+	longestLease := wire.DefaultSessionLease
+	for _, reference := range m.sessions.ListInOrder() {
+		if session := m.sessions.Get(reference); session.ClaimCount > 0 {
+			longestLease = max(longestLease, session.GetLease())
+		}
+	}
+	return longestLease + m.tx.Header.LongestLockDelay
 }
 
 // SetMetadata replaces Position.Metadata of a stored state. It follows PrepareRestore and DelayGrants, which clear it.

@@ -38,7 +38,7 @@ func (c *Core) IsStandby() bool { return c.options.IsStandby }
 // SetStoredSubscribers takes the registrations of the applied state, in which a subscriber that restarts after the loss
 // of the voters finds the standby members.
 func (c *Core) SetStoredSubscribers(listing *registry.Listing) {
-	if c.log.Directory() == nil && listing != c.standby.stored {
+	if c.log.Directory() == nil && listing.StandbyCount > 0 && listing != c.standby.stored {
 		c.standby.stored = listing
 		c.updateCandidates()
 	}

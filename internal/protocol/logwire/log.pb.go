@@ -321,7 +321,9 @@ type Initialize struct {
 	// From format 6 on. floor is then final, because it includes the generation.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// From format 6 on: a restored cell grants no lock for at least this long.
-	GrantDelayMs  uint32 `protobuf:"varint,7,opt,name=grant_delay_ms,json=grantDelayMs,proto3" json:"grant_delay_ms,omitempty"`
+	GrantDelayMs uint32 `protobuf:"varint,7,opt,name=grant_delay_ms,json=grantDelayMs,proto3" json:"grant_delay_ms,omitempty"`
+	// From format 6 on: the restored state is the last one of its cell, so it has every holder of a lock.
+	IsSealed      bool `protobuf:"varint,8,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Initialize) GetGrantDelayMs() uint32 {
 		return x.GrantDelayMs
 	}
 	return 0
+}
+
+func (x *Initialize) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
 }
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
@@ -768,7 +777,7 @@ const file_log_proto_rawDesc = "" +
 	"\fMemberChange\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x121\n" +
-	"\arequest\x18\x03 \x01(\v2\x17.lockcell.v1.AdministerR\arequest\"\xd8\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x17.lockcell.v1.AdministerR\arequest\"\xf5\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
@@ -779,7 +788,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12$\n" +
-	"\x0egrant_delay_ms\x18\a \x01(\rR\fgrantDelayMsJ\x04\b\x02\x10\x03\"\x89\x01\n" +
+	"\x0egrant_delay_ms\x18\a \x01(\rR\fgrantDelayMs\x12\x1b\n" +
+	"\tis_sealed\x18\b \x01(\bR\bisSealedJ\x04\b\x02\x10\x03\"\x89\x01\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
