@@ -169,12 +169,50 @@ Seed 11010118 of `TestTreeSeeds` timed out at `96537fa5` (diverged-primary). It 
 
 Full-size `majority-loss` passed twice on one 32-core machine at `95064020`, with every worker served 1.9 and 2.1 s after the cell's return.
 
+## With early hedges and file history
+
+These runs used four more groups of machines. [Early hedges](early-hedges.md) and [the paced flush](paced-flush.md) list the short ones.
+In two runs at one gateway's share of ten times the rates, a minute apart on the first group, the floor had a median of 19 and 21 ms and a p99 of 47 and 203. Its primary lost 0.9 cores in the second.
+We did not run the floor or `65b3af6` on the later groups.
+
+**Two regressions appeared only here.** The first version of the file history copied each replaced content in the applier, which cost that 18% more time. And a client's window held its reads for seconds while the appliers were late.
+At ten times the rates on contended machines the p99 was then 670, 1,378 and 3,533 ms, against 339 and 528 for the code before. `6e8004e1` and `5c1fdc49` fix them.
+
+After those fixes, ten times the rates had **157, 139 and 175 ms** at full size with 20 kills. The code was `ee64daed`, and the 15 members were the least stolen of 48 machines. The generators' lag at p99 was 9.5, 9.4 and 11.2 ms, so the last run is not valid.
+The large fleet had **163 ms** with 10,000,000 files and 20 kills, in one run of `f239259c` with the jitter of the flush. Its lag was 8 ms, and the primary role moved three times for steal. With 200,000 files and 8 kills it had 98 and 74, and 279 on more contended machines.
+
+| Run (ms) | Total | Client | Pacing | Retry | Network | Queue | Failover | Quorum | Apply |
+|---|---|---|---|---|---|---|---|---|---|
+| Ten times, 157: typical write | 37 | 0.5 | 0 | 0 | 7.5 | 7.5 | 0.1 | 16 | 4.9 |
+| Slowest 1% | 201 | 3.5 | 4.6 | 6.4 | 44 | 31 | 3.3 | 44 | 65 |
+| Large fleet, 163: typical write | 38 | 0.5 | 0 | 0 | 5.0 | 5.9 | 0.1 | 23 | 3.3 |
+| Slowest 1% | 253 | 7.0 | 0.2 | 18 | 59 | 27 | 7.3 | 76 | 58 |
+
+| Mean of the machines | User | Kernel | Steal (most) | Idle | Threads waiting | MB/s received | Disk busy |
+|---|---|---|---|---|---|---|---|
+| Ten times: voters | 0.7 | 0.8 | 0.2 (0.3) | 2.3 | 0.3 | 22 | 13% |
+| Gateways | 0.9 | 1.6 | 0.4 (2.3) | 1.2 | 1.5 | 24 | 7% |
+| Generators | 0.6 | 1.1 | 0.5 (1.8) | 1.9 | 0.7 | 5 | 0% |
+| Large fleet: voters, 8 cores | 0.6 | 0.9 | 0.8 (1.6) | 5.6 | 0.1 | 14 | 18% |
+| Gateways | 0.7 | 1.2 | 0.5 (1.6) | 1.6 | 0.9 | 14 | 13% |
+| Generators | 0.4 | 0.8 | 0.7 (1.7) | 2.2 | 0.5 | 2 | 0% |
+
+| Half; 90%; the last generator | Preload (s) | Set-up (s) | Load (s) | p99 (ms) |
+|---|---|---|---|---|
+| Ten times | 21.0; 21.4; 21.4 | 1.2; 1.4; 1.5 | 65.5; 65.5; 65.5 | 153; 167; 189 |
+| Large fleet | 292; 296; 296 | 11.2; 12.4; 14.0 | 65.5; 65.6; 65.6 | 126; 185; 251 |
+
+The large fleet's preload took 225 s before the file history and the window of large writes, on other machines. Its tail still belongs to the gateways with steal: the five that lost about a core or more
+had a p99 of 225-602, and the five that lost at most 0.2 cores had 73-100.
+
+On contended machines, `62415929` with early hedges had 337 ms at four times the rates on five voters, and 109 ms with 1% packet loss under kills. The generators lagged by 14 ms in the latter.
+
 ## What stands in the way
 
 | Target | Obstacle | Evidence |
 |---|---|---|
-| Ten times | **The budget throttles a primary that is slow whatever its load.** Its base latency is sampled only while the log is nearly empty, which never happens at this load. A primary with 25-60% steal exceeds the target, so the limit shrinks although no queue causes the delay. `96537fa5` keeps the rate for 3 s, which is tested only in simulation | In both runs over 900 ms, writes took 1-2.5 s for about five seconds under such a primary. In the second one reads stayed at 100 ms |
-| Ten times | A gateway's machine is 65-75% busy, about half of it in the tunnel, so each handoff between threads waits | The median read takes 35 ms, against the floor's 13 |
-| Large fleet | Gateways with 25-60% steal take clients back between their bursts of steal, and a relay adds about 10 ms | With kills, the clients of the gateways that lost under 0.4 cores had a p99 of 61-110 ms, with one exception, and the others 152-831 |
-| A million shards | A mass takeover saturates the gateways' appliers. The slices of expiries and the planner's commands are paced by the voters, which have 8 cores and no clients | The slowest 1% of the bystanders' reads waited 170-340 ms for apply. In `zone-loss`, 200,000 operations were in flight |
-| Reference and four times | **Five voters do not share their clients evenly.** Clients leave a primary or a shedding voter for their standby, and nothing sends them to an idle voter | One voter had 39% of the requests at four times the rates, and 62% in one reference run |
+| Ten times | A gateway's machine is 70% busy or stolen, and half of its work is the tunnel's. No single stage is the limit, so each burst of steal delays all of them | The slowest 1% wait 31-65 ms in each of four stages. A priority for the applier, a paced flush and batches in the client each only moved that wait. The p99 was 90 in a minute with 0.07 cores of steal |
+| Ten times | The file history writes each replaced content a second time | The state machine and its store need 15-19% more CPU than without it |
+| Large fleet | A request crosses six links, and each handoff waits for a core that the host may have taken. The kill itself hardly counts | The median is 20-32 ms, of which the read index is half, and a hedge leaves at twice that. The p99 is 103-153 just after a kill and 110-128 before the next. A tree without relays gained nothing |
+| A million shards | Every gateway applies every takeover, and promise P5 leaves no time to pace them | [Mass takeover](mass-takeover.md) |
+| Four times | Three voters carry all clients, because the other two take turns as the primary | Each had 24,000-31,000 requests a second and under one idle core. Four serving voters were worse in the simulator |
