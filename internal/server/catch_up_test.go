@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -125,6 +126,8 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 		config.Storage.FS, config.Storage.LogSegmentBytes = fs, segmentBytes
 	}})
 	replica, writer := cell.Replicas[0], celltest.ConnectClient(t, cell.Endpoints()...)
+	// The versions of the file would need space for their cleaning, which the log would rightly leave to them.
+	require.NoError(t, writer.SetHistoryRetention(t.Context(), client.HistoryRetention{Path: "/file"}))
 	content := string(celltest.GenerateContent(wire.MaxFileSizeBytes))
 	for range writtenBytes / len(content) {
 		celltest.PutFile(t, writer, "/file", content)

@@ -54,6 +54,10 @@ class Replica:
     def resume(self) -> None:
         self._process.send_signal(signal.SIGCONT)
 
+    def get_exit_status(self) -> int | None:
+        """Return None while the process runs, and the negative number of a signal that has ended it."""
+        return self._process.poll()
+
 
 def reserve_address(resources: contextlib.ExitStack) -> str:
     """A replica can listen on the port, and no other socket gets it while the replica is down."""
@@ -152,7 +156,11 @@ class LocalCell:
             status.update(json.loads(self._run("status", "--json", *self._client_flags).stdout))
             return status["state"] == "healthy"
 
-        wait_until(is_healthy)
+        try:
+            wait_until(is_healthy)
+        except AssertionError as error:
+            error.add_note(f"exit statuses: {[replica.get_exit_status() for replica in self.replicas]}")
+            raise
         return next(replica for replica in self.replicas if replica.name == status["primary"])
 
     def get_current_replica(self, client: lockcell.Client) -> Replica:
