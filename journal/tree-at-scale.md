@@ -171,9 +171,9 @@ Full-size `majority-loss` passed twice on one 32-core machine at `95064020`, wit
 
 ## With early hedges and file history
 
-These runs used four more groups of machines. [Early hedges](early-hedges.md) and [the paced flush](paced-flush.md) list the short ones.
+These runs used five more groups of machines. [Early hedges](early-hedges.md) and [the paced flush](paced-flush.md) list the short ones.
 In two runs at one gateway's share of ten times the rates, a minute apart on the first group, the floor had a median of 19 and 21 ms and a p99 of 47 and 203. Its primary lost 0.9 cores in the second.
-We did not run the floor or `65b3af6` on the later groups.
+We did not run the floor on the later groups, and `65b3af6` only on the last.
 
 **Two regressions appeared only here.** The first version of the file history copied each replaced content in the applier, which cost that 18% more time. And a client's window held its reads for seconds while the appliers were late.
 At ten times the rates on contended machines the p99 was then 670, 1,378 and 3,533 ms, against 339 and 528 for the code before. `6e8004e1` and `5c1fdc49` fix them.
@@ -207,6 +207,30 @@ had a p99 of 225-602, and the five that lost at most 0.2 cores had 73-100.
 
 On contended machines, `62415929` with early hedges had 337 ms at four times the rates on five voters, and 109 ms with 1% packet loss under kills. The generators lagged by 14 ms in the latter.
 
+These ran once each, with the code and the machines of the large fleet's 163 ms:
+
+| Drill | Result |
+|---|---|
+| `large-fleet` with 200,000 files and kills of a gateway | 121 ms, with a generator lag of 13 ms and two transfers of the primary role |
+| The same with a silent primary | It did not run: the drill's proxy of one gateway reached its limit of open files during the set-up |
+| `shard-migration --set scenario=replace` | Passed in 124 s, with one move for each shard |
+| `mass-expiry` on five voters | Passed: 12.3 s, and 50.0 ms for the bystanders |
+| `regions` with 200,000 files: no faults; kills; a silent primary | 99; 297; 1,033 ms. The last had a generator lag of 18 ms |
+
+**Both `regions` runs with faults violated P5**, 25 and 4 times, with takeovers of up to 20 s. The late ones began once a voter of the clients' region took turns as the primary.
+We infer known-3: the clients dial that voter after each restart, and its backlog of connections slows the lease clock. We did not confirm that. Under kills, the region's other voter had 83% of the requests and under one idle core.
+
+**The reference load from 240 machines** had 42, 139 and 55 ms with the same code. `65b3af6` ran once, before the third run, and had 227. The voters were five of ten machines with little steal, and the generators lagged by 3.5 ms at p99.
+In the run with 139 ms, two of the three serving voters lost 0.6 and 0.7 cores.
+
+| The run with 55 ms | Total | Client | Pacing | Retry | Network | Queue | Failover | Quorum | Sync | Apply |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical write | 16 | 0.3 | 0 | 0 | 3.0 | 2.4 | 0 | 7.9 | 1.1 | 1.0 |
+| Slowest 1% | 91 | 18 | 0.7 | 17 | 24 | 6.2 | 0.5 | 20 | 1.4 | 2.8 |
+
+Its voters averaged 0.5 cores of user time, 1.1 of kernel time, 0.2 of steal and 2.3 idle. Half, 90% and all of the generators ended the preload after 26.1, 27.1 and 27.6 s, and the set-up after 2.6, 2.9 and 3.4 s.
+They had a p99 of 44, 52 and 395 ms, and the worst one lagged by 272 ms itself.
+
 ## What stands in the way
 
 | Target | Obstacle | Evidence |
@@ -215,4 +239,5 @@ On contended machines, `62415929` with early hedges had 337 ms at four times the
 | Ten times | The file history writes each replaced content a second time | The state machine and its store need 15-19% more CPU than without it |
 | Large fleet | A request crosses six links, and each handoff waits for a core that the host may have taken. The kill itself hardly counts | The median is 20-32 ms, of which the read index is half, and a hedge leaves at twice that. The p99 is 103-153 just after a kill and 110-128 before the next. A tree without relays gained nothing |
 | A million shards | Every gateway applies every takeover, and promise P5 leaves no time to pace them | [Mass takeover](mass-takeover.md) |
+| Three regions | Only two voters are near the clients, and one of them is the primary or has just been killed | One voter had 83% of the requests |
 | Four times | Three voters carry all clients, because the other two take turns as the primary | Each had 24,000-31,000 requests a second and under one idle core. Four serving voters were worse in the simulator |
