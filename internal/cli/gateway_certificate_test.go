@@ -134,18 +134,22 @@ func TestVoterLimitsAGatewayCertificateUnderTheNameOfAVoter(t *testing.T) {
 	batch := &logwire.CommandBatch{Commands: []*logwire.Command{
 		{Request: &wire.Request{Operation: &wire.Request_Transaction{Transaction: put}}},
 	}}
-	for _, message := range []*peerwire.PeerMessage{
+	messages := []*peerwire.PeerMessage{
 		{HeartbeatReply: &peerwire.HeartbeatReply{Term: before.Term + 10}},
 		{Status: &peerwire.PeerStatus{Nonce: 1, Membership: &peerwire.Membership{Version: 10, LogTerm: 100}}},
 		{CommandBatch: wire.AppendMessage(nil, batch)},
 		{CommandBatch: wire.AppendMessage(nil, batch), IsForParent: true},
 		{RelayRequest: batch, IsForParent: true},
-	} {
-		message.CellId = before.CellId
-		mesh.Send(primary.Name, transport.LaneControl, message)
 	}
-	for len(recorder.messages) < 2 {
-		require.NoError(t, ctx.Err())
+	for resendAt := time.Now(); len(recorder.messages) < 2; {
+		require.NoError(t, ctx.Err(), "replies: %v", recorder.messages)
+		if !time.Now().Before(resendAt) { // The transport delivers a message at most once.
+			recorder.messages, resendAt = nil, time.Now().Add(10*time.Second)
+			for _, message := range messages {
+				message.CellId = before.CellId
+				mesh.Send(primary.Name, transport.LaneControl, message)
+			}
+		}
 		mesh.Flush()
 		mesh.Wait(10 * time.Millisecond)
 	}
