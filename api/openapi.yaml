@@ -3,7 +3,7 @@ info:
   title: lockcell HTTP API
   version: "1"
   description: |
-    Every replica serves this API. docs/http-api.md explains it with examples.
+    Every replica serves this API. docs/reference/http-api.md explains it with examples.
 
     An unknown, repeated or empty parameter and an unknown or repeated JSON field are errors. A cell that
     uses TLS requires a client certificate on every route except /readyz and /livez.
@@ -1728,7 +1728,7 @@ components:
       maximum: 999999
 
     GroupSettings:
-      description: An absent field keeps its value. docs/shards.md explains them.
+      description: An absent field keeps its value. docs/guides/shards.md explains them.
       type: object
       additionalProperties: false
       properties:
@@ -2206,7 +2206,7 @@ components:
       additionalProperties: false
       required: [name, severity, message, cell_wide]
       properties:
-        name: { type: string } # see "Conditions" in docs/operations.md
+        name: { type: string } # see "Conditions" in docs/operations/operations.md
         severity: { type: string, enum: [warning, refusing] }
         message: { type: string } # the values and the remedy
         cell_wide: { type: boolean } # every current replica reports it

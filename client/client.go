@@ -50,10 +50,10 @@ type Config struct {
 	FailFast bool
 	// DisableHedging sends a request again only after its connection closed or its gateway returned an
 	// error. That saves at most 10% of the requests during a fault, but a silent gateway then delays
-	// requests for up to 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
+	// requests for up to 3 s instead of 50 ms. Set it only to measure hedging; see journal/decisions/client-hedging.md.
 	DisableHedging bool
 	// DisableDiscovery limits the client to Endpoints. It then uses no gateway-only member that is not listed there.
-	// Set it if all requests must pass a proxy although the members are reachable; see journal/discovery.md.
+	// Set it if all requests must pass a proxy although the members are reachable; see journal/decisions/discovery.md.
 	DisableDiscovery bool
 	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
 	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.

@@ -79,7 +79,8 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 	}
 	const namePattern = `\b((?:lockcell|process)_\w+?)(?:_bucket|_count|_sum)?\b`
 	require.Subset(t, actualNames, findMatches(t, namePattern,
-		"prometheus/alerts.yml", "grafana/lockcell.json", "../docs/operations.md", "../docs/diagnosis.md"))
+		"prometheus/alerts.yml", "grafana/lockcell.json", "../docs/operations/operations.md",
+		"../docs/operations/diagnosis.md"))
 	for _, selector := range findMatches(t, `(operation="\w+")`, "prometheus/alerts.yml") {
 		require.Contains(t, string(body), selector)
 	}
@@ -91,7 +92,8 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 func TestVariablesNameRealFlags(t *testing.T) {
 	help := runProgram(t, celltest.GetBinary(t), "serve", "--help") + runProgram(t, celltest.GetBinary(t), "status", "--help")
 	paths := []string{
-		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "../docs/operations.md", "helm/lockcell/values.yaml",
+		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "../docs/operations/operations.md",
+		"helm/lockcell/values.yaml",
 		"helm/lockcell/templates/_helpers.tpl", "helm/lockcell/templates/voters.yaml",
 		"helm/lockcell/templates/gateways.yaml",
 	}

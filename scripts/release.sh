@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the release archive of HEAD and its SHA-256 file, and prints the archive's path. The archive
-# holds a static binary, the licenses of the code linked into it, and the source tree with the manual.
+# holds a static binary, the licenses of the code linked into it, and the source tree without the journal.
 # One commit and Go version always give the same bytes. GOARCH selects another architecture.
 set -euo pipefail
 
@@ -25,9 +25,13 @@ commit_time=$(git -C "$repository" log -1 --format=%ct)
 git -C "$repository" diff --quiet HEAD || echo "warning: the archive omits the uncommitted changes" >&2
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-git -C "$repository" archive --prefix "$release_name/" HEAD | tar --extract --directory "$work_directory"
+git -C "$repository" archive --prefix "$release_name/" HEAD -- . ':!journal' |
+  tar --extract --directory "$work_directory"
 
 cd "$work_directory/$release_name"
+# The archive omits the journal, so links to the journal lead to this commit in the public repository.
+commit_url=https://$(go list -m)/blob/$(git -C "$repository" rev-parse HEAD)
+find . -name '*.md' -exec sed --regexp-extended --in-place "s#\]\((\.\./)*journal([/)])#]($commit_url/journal\2#g" {} +
 go build -trimpath -buildvcs=false -ldflags "-X $(go list ./internal/base/version).release=$version" -o bin/lockcell ./cmd/lockcell
 copy_licenses go "$(go env GOROOT)"
 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/lockcell | sort -u |

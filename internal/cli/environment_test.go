@@ -39,7 +39,7 @@ func TestAmbiguousFlagsHaveNoVariable(t *testing.T) {
 }
 
 func TestEveryVariableHasAFlagAndIsDocumented(t *testing.T) {
-	documentation, err := os.ReadFile("../../docs/cli.md")
+	documentation, err := os.ReadFile("../../docs/reference/cli.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(documentation), "## Environment variables")
 	section, _, _ = strings.Cut(section, "\n## ")

@@ -120,5 +120,5 @@ func TestMirrorResumesAndSkipsStatesThatNoFileSystemHolds(t *testing.T) {
 func TestDocumentedMirrorCommands(t *testing.T) {
 	celltest.FindProgram(t, "curl")
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, "../../docs/mirrors.md", celltest.Start(t, celltest.Options{}))
+	doctest.RunTranscripts(t, "../../docs/guides/mirrors.md", celltest.Start(t, celltest.Options{}))
 }

@@ -315,7 +315,7 @@ func TestExportFromBackupOfEachRelease(t *testing.T) {
 }
 
 func TestPublishingTranscripts(t *testing.T) {
-	doctest.RunTranscripts(t, "../../docs/publishing.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
+	doctest.RunTranscripts(t, "../../docs/guides/publishing.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
 }
 
 func TestAtomicImportOfMoreFilesThanAGuardCanList(t *testing.T) {

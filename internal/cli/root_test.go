@@ -118,16 +118,17 @@ func TestVersionAndCompletionScripts(t *testing.T) {
 }
 
 func TestDocumentationNamesEveryCommand(t *testing.T) {
-	documentation, err := os.ReadFile("../../docs/cli.md")
+	documentation, err := os.ReadFile("../../docs/reference/cli.md")
 	require.NoError(t, err)
 	for _, command := range newRootCommand().Commands() {
 		if command.IsAvailableCommand() {
-			require.True(t, strings.Contains(string(documentation), "`"+command.Name()), "docs/cli.md omits %s", command.Name())
+			require.True(t, strings.Contains(string(documentation), "`"+command.Name()),
+				"docs/reference/cli.md omits %s", command.Name())
 		}
 	}
 }
 
 func TestDocumentedCommands(t *testing.T) {
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, "../../docs/cli.md", celltest.Start(t, celltest.Options{}))
+	doctest.RunTranscripts(t, "../../docs/reference/cli.md", celltest.Start(t, celltest.Options{}))
 }

@@ -90,7 +90,8 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.BoolVar(&config.Confirmations.CopiedDisk, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
 	flags.BoolVar(&config.Confirmations.DisputedState, "confirm-disputed-state", false, "declare that this replica's state is correct, although another replica has disputed it; also lets a damaged sole voter serve")
 	// With --always-confirm-disk any majority serves after a reboot, with no operator. It is off because one reverted
-	// volume could then lose acknowledged writes. It suits sites that never revert one; see journal/cold-start.md.
+	// volume could then lose acknowledged writes. It suits sites that never revert one; see
+	// journal/decisions/cold-start.md.
 	flags.BoolVar(&config.Confirmations.UnverifiedDisk, "always-confirm-disk", false, "declare that this replica's volume is never reverted, so that a bare majority serves after a reboot")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", continuity.DefaultDirectory, "`directory` on tmpfs for the record with which the replica verifies its disk after a restart")
 	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")

@@ -163,7 +163,7 @@ func TestCommandNeverOutlivesItsShards(t *testing.T) {
 func TestDocumentedShardCommands(t *testing.T) {
 	t.Parallel()
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, "../../docs/shards-cli.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
+	doctest.RunTranscripts(t, "../../docs/guides/shards-cli.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
 }
 
 func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {

@@ -3,7 +3,7 @@ package clientcore
 import "time"
 
 // A client that a member sheds uses its standby at once. If that lasts or recurs, the client avoids the member for a
-// while, which can make another member worth a dial. See journal/client-balance.md.
+// while, which can make another member worth a dial. See journal/decisions/client-balance.md.
 const (
 	// maxShedTime is the mean of the time for which a member may shed the client before that. The time that has been
 	// used returns shedRecoveryFactor times more slowly.

@@ -34,7 +34,7 @@ const (
 	needService
 )
 
-// dialSchedule decides when the pool dials. journal/dial-scheduler.md has the scenario behind each rule.
+// dialSchedule decides when the pool dials. journal/decisions/dial-scheduler.md has the scenario behind each rule.
 type dialSchedule struct {
 	budget dialBudget
 	// need has lasted since neededAt.

@@ -11,7 +11,7 @@ import (
 
 // A gateway on a contended machine stalls for 100 ms at a time, and still answers probes. That is too short for the
 // gateway to shed its clients. A call that is much later than usual therefore gets an early hedge: one copy on the
-// standby, instead of a probe. See journal/early-hedges.md.
+// standby, instead of a probe. See journal/decisions/early-hedges.md.
 const (
 	// The delay of an early hedge is earlyHedgePercent of the median of the latest latencyWindowLength calls. Unlike a
 	// high percentile, the median does not learn to expect the stalls.

@@ -69,7 +69,7 @@ type PoolConfig struct {
 //
 // Thousands of pools see the same fault at the same time. Only calls therefore react at once, because a
 // change of their connection costs no packet. Dials and moves of open reads follow after a random delay,
-// and only if their reason still holds. journal/client-pool.md has the scenario behind each rule.
+// and only if their reason still holds. journal/decisions/client-pool.md has the scenario behind each rule.
 type Pool struct {
 	config PoolConfig
 	// slots holds every endpoint at its index. endpoints holds those that are known to be worth a dial:

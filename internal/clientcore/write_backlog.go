@@ -7,7 +7,7 @@ import (
 )
 
 // A client is in a write backlog if its gateway reports one, and its own writes are late there. A probe then costs the
-// gateway about as much as a write, and a hedge waits in the same queue. See journal/write-backlog.md.
+// gateway about as much as a write, and a hedge waits in the same queue. See journal/decisions/write-backlog.md.
 //
 // maxBacklogDelay bounds what such a backlog adds to the timeouts.
 const maxBacklogDelay = 2 * time.Second

@@ -23,7 +23,8 @@ const (
 // directoryExchange maintains the wire.MemberDirectory of the Raft members, to which the node adds the subscribers. Each member advertises its
 // addresses to the primary, which sends the directory to the members that have another one.
 //
-// The directory is a hint that clients verify, so it is neither replicated nor stored; see journal/discovery.md.
+// The directory is a hint that clients verify, so it is neither replicated nor stored; see
+// journal/decisions/discovery.md.
 type directoryExchange struct {
 	// own is immutable.
 	own *wire.MemberAddresses

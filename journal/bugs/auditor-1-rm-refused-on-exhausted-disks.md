@@ -13,7 +13,7 @@ again only after a refusal. The first condition keeps the key under ordinary ove
 Two options were rejected. Accepting every keyed delete of an existing file lets the deletion of many small files grow the state until the
 replicas stop. A shorter retention for such results lets a repeat delete a newer file.
 
-**What remains** is part of [storage-5](bug-storage-5-refused-writes-fill-the-disks.md): a full disk cannot remember more keys. A delete
+**What remains** is part of [storage-5](storage-5-refused-writes-fill-the-disks.md): a full disk cannot remember more keys. A delete
 with the caller's own key is still refused, and an `rm` that omitted its key has no request ID to print if its reply is lost.
 
 The Python client does not omit keys, so its delete is refused if it also gets no session. It promises that `request_id=error.request_id` repeats a call

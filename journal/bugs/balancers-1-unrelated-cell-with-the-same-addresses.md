@@ -5,7 +5,7 @@
 **How it showed.** All members advertised a load balancer, whose pool also had a replica of an unrelated 3a6293b cell. During a rolling
 restart, Go and Python clients moved to that cell. In two runs, 78 and 76 acknowledged writes were missing from their own.
 
-**Cause.** The fix of [clients-4](bug-clients-4-restore-of-an-earlier-release.md) accepted a cell without lineage IDs as a successor if it
+**Cause.** The fix of [clients-4](clients-4-restore-of-an-earlier-release.md) accepted a cell without lineage IDs as a successor if it
 advertised the addresses of a majority of the voters. An advertised address does not prove that the voter has stopped.
 
 **Fix.** The rule is removed from both clients. Counting only addresses that one member advertises would pass the tester's case, but not a

@@ -5,7 +5,7 @@
 **How it showed.** The CA had been replaced, and only one file of the client's next key pair was in place. `watch` raised
 `UnauthenticatedError`, and `put` raised `OutcomeUnknownError`.
 
-**Cause.** That of [tenants-4](bug-tenants-4-dial-during-a-certificate-renewal.md), whose fix changed only the Go client.
+**Cause.** That of [tenants-4](tenants-4-dial-during-a-certificate-renewal.md), whose fix changed only the Go client.
 
 **Fix.** A refusal by all endpoints is final only if no reload of the TLS files failed during that round of attempts. The state of the files
 at the end of the round would not do, because the renewal can complete before the refusal arrives.

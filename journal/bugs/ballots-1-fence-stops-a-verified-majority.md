@@ -1,6 +1,6 @@
 # ballots-1: a fence stopped a connected, verified majority
 
-**Who found it.** `ballots`, in the fix of [reports-1](bug-reports-1-clone-beside-a-lagging-voter.md).
+**Who found it.** `ballots`, in the fix of [reports-1](reports-1-clone-beside-a-lagging-voter.md).
 
 **How it showed.** C rebooted and was admitted in term T. A won T+1 while C was catching up, and crashed before its entries arrived. B and C, both
 verified, elected no primary until A returned. There was no clone, and neither a restart nor `confirm-disks` helped.

@@ -1,6 +1,6 @@
 # ballots-2: a reboot erased a fence, and a truthful confirmation lost a write
 
-**Who found it.** `ballots`, in the fix of [reports-1](bug-reports-1-clone-beside-a-lagging-voter.md).
+**Who found it.** `ballots`, in the fix of [reports-1](reports-1-clone-beside-a-lagging-voter.md).
 
 **How it showed.** B voted in an election that A committed with a clone of C, and missed its entries. B rebooted, the original of C returned, and
 `confirm-disks` let the two elect a primary without an acknowledged write. B's disk was current.

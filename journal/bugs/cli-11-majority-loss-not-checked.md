@@ -6,6 +6,6 @@
 
 **Cause.** The size of the named side included its stopped members, and those that a second partition separated.
 
-**Fix.** The [components](bug-cli-10-partition-names-majority.md) contain only running members and follow all partitions.
+**Fix.** The [components](cli-10-partition-names-majority.md) contain only running members and follow all partitions.
 
 **Test.** `TestMajorityDependsOnTheRunningVotersOfEachSide`.

@@ -7,6 +7,6 @@
 **Cause:** Only the mirror itself ended COMMAND.
 
 **Fix:** On Linux the kernel kills COMMAND's process group when the mirror dies, through a pipe as [for
-`lock`](lock-command-supervisor.md).
+`lock`](../decisions/lock-command-supervisor.md).
 
 **Test:** `TestCommandDiesWithTheMirror`.

@@ -6,4 +6,4 @@
 
 **Cause.** A client reconnects each second while its gateway has no primary, until a dial reached the paused replica and took 15 s.
 
-**Fix and test.** Those of [the hedged dial](bug-load-balancer-selects-paused-replica.md). With it, three runs lost no session.
+**Fix and test.** Those of [the hedged dial](load-balancer-selects-paused-replica.md). With it, three runs lost no session.

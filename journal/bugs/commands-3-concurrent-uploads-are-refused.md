@@ -1,6 +1,6 @@
 # commands-3: 48 concurrent uploads of one host were refused
 
-**Who found it.** `commands`, in the fix of [guards-3](bug-guards-3-http-body-budget.md).
+**Who found it.** `commands`, in the fix of [guards-3](guards-3-http-body-budget.md).
 
 **How it showed.** 30% of 48 concurrent writes of 256 KiB got 429 on an idle cell.
 

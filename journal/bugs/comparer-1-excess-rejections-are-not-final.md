@@ -5,7 +5,7 @@
 **How it showed.** Each copy of a request is promised the first result, a rejection included. Beyond 16 MiB of one user's rejections, a request gets
 `overloaded` instead, and a later copy can succeed. It still takes effect at most once, and the answer says that it is not final.
 
-**Cause.** Stored rejections use no quota, and [must last](bug-consensus-9-keyed-rejection-executes-later.md) for the whole retention. The bound keeps them from filling the disks.
+**Cause.** Stored rejections use no quota, and [must last](consensus-9-keyed-rejection-executes-later.md) for the whole retention. The bound keeps them from filling the disks.
 
 **Not fixed.** A final answer for every key needs a record for every key. Without a bound, one denied client could stop the cell.
 

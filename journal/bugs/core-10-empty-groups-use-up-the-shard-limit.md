@@ -4,7 +4,7 @@
 
 **Symptom.** `shards create` failed with "max_lock_claims is 2000000" while no claim was in use.
 
-**Cause.** That of [guards-5](bug-guards-5-groups-escape-scoped-quotas.md).
+**Cause.** That of [guards-5](guards-5-groups-escape-scoped-quotas.md).
 
 **Fix.** The same. The error now also says that the limit counts the shards of all groups.
 

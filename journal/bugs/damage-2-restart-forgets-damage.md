@@ -14,9 +14,9 @@ at once. A scrub that passes, or a snapshot, removes the mark. The check for loa
 | Other option | Why not |
 |---|---|
 | A sole voter scrubs before it serves, at every start | An ordinary restart with a large state would outlast the sessions' grace period |
-| A mark without the class | Damaged content would block the overwrite that repairs it, as in [damage-1](bug-damage-1-listing-stops-sole-voter.md) |
+| A mark without the class | Damaged content would block the overwrite that repairs it, as in [damage-1](damage-1-listing-stops-sole-voter.md) |
 
-A crash within those 0.5 s leaves the replica with [damage that it has not found](bug-known-15-reads-of-unverified-records.md).
+A crash within those 0.5 s leaves the replica with [damage that it has not found](known-15-reads-of-unverified-records.md).
 
 **Test.** In `internal/server`: `TestSoleVoterRemembersDamageAcrossARestart`, `TestSoleVoterRemembersDamageAcrossAPowerLoss`,
 `TestStoredDamageEndsWithTheScrubAtAStart` and `TestGatewayOnlyMemberDoesNotConfirmADamagedSoleVoter`.

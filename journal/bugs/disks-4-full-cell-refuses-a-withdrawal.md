@@ -9,6 +9,6 @@
 **Fix.** The cancellation of a live session has no limit. Deletes, releases and closes without an effect have twice the limit of
 refusals, which therefore cannot block them. Without a limit, deletes of absent files would fill the reserve as in storage-5.
 
-These limits now apply only on [exhausted disks](bug-storage-5-refused-writes-fill-the-disks.md), where the withdrawals have one too.
+These limits now apply only on [exhausted disks](storage-5-refused-writes-fill-the-disks.md), where the withdrawals have one too.
 
 **Test.** `TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete` in `internal/core/state`.

@@ -8,7 +8,7 @@
 
 **Fix.** Beyond the share, the result is stored outside the quota, for the same time.
 
-**Cost.** Those results use disk space that only their retention and the limits of [exhausted disks](bug-storage-5-refused-writes-fill-the-disks.md) bound.
+**Cost.** Those results use disk space that only their retention and the limits of [exhausted disks](storage-5-refused-writes-fill-the-disks.md) bound.
 At first they also used up their user's limit of refusals. They now have an account of their own.
 
 **Test.** `TestKeyedDeletesOfOneTeamLeaveTheQuotaOfAnother` in `internal/core/state`.

@@ -10,7 +10,7 @@
 the slot. A scan checks that keys ascend and lie within the bounds of the block index.
 
 An older record of the same key passes these checks. The state finds it like any other outdated record: a read
-[compares the file's two records](bug-durability-3-changed-key-serves-stale-file.md), and an entry that uses it gets no confirmation.
+[compares the file's two records](durability-3-changed-key-serves-stale-file.md), and an entry that uses it gets no confirmation.
 A checksum seeded with the offset was rejected: it would protect no existing file, and the previous release could not read such snapshots.
 
 **Cost.** Two key comparisons for each scanned record; not measured. The format is unchanged.

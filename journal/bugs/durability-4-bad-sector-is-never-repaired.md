@@ -6,7 +6,7 @@
 
 **Cause.** EIO never counted as corruption, and any error but ENOSPC ended the first start.
 
-**Fix.** EIO alone must not set data aside, because [a failed volume](bug-reports-2-remounted-volume-is-overwritten.md) may still hold all of it.
+**Fix.** EIO alone must not set data aside, because [a failed volume](reports-2-remounted-volume-is-overwritten.md) may still hold all of it.
 `ClassifyReadError` takes it for corruption only if, three times a second apart, the file is unreadable while a new file can be synced and read
 back from the device. The replica then acts as on a failed checksum, so a scrub's finding is repaired one voter at a time. Any other EIO
 is retried, also at the first start.

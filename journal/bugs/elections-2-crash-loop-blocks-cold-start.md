@@ -9,7 +9,7 @@ The other four voters served nothing until it was stopped.
 nor while it hears a trusted quorum.
 
 **No fix was tried.** Ignoring that log could lose the last copy of a write. Copying the entries at the first status would be safe by the
-[rule for suffixes](bug-incarnations-1-relayed-membership-changes.md), but would run in most cold starts, and needs more testing than this release
+[rule for suffixes](incarnations-1-relayed-membership-changes.md), but would run in most cold starts, and needs more testing than this release
 could give it. It would not help if the crash comes during the replay of the log.
 
 **Test.** `TestCrashLoopOfTheLongestLogBlocksNoColdStart` in `internal/testing/sim` is the expected failure. The cell serves once the loop ends.

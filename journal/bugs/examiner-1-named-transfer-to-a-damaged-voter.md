@@ -4,7 +4,7 @@
 
 **How it showed.** Stopped voters kept a damaged one from repairing itself, and the operator named it. 64 elections followed in 5 s, and the command exited 7. No write failed.
 
-**Cause.** The damaged voter transfers the role back, as in [migrations-2](bug-migrations-2-removal-of-the-only-intact-voter.md). That fix covers only a successor that the request does not name.
+**Cause.** The damaged voter transfers the role back, as in [migrations-2](migrations-2-removal-of-the-only-intact-voter.md). That fix covers only a successor that the request does not name.
 
 **Fix.** An intact primary refuses every successor that reports a damaged or disputed state, whether the request names it or not.
 

@@ -10,6 +10,6 @@ no lease was extended, and a renewal that the extension should have covered got 
 **Fix.** The admission proves only that the cell has served since this start, so the start counts as the time of service.
 
 **Cost.** A voter that is admitted over 2 s after its start, and wins before it has seen further service, extends the leases although there was no outage.
-[timelines-2](bug-timelines-2-late-admission-extends-the-leases.md) removes this cost.
+[timelines-2](timelines-2-late-admission-extends-the-leases.md) removes this cost.
 
 **Test.** `TestDelayedAdmissionHidesNoOutage` in the simulation.

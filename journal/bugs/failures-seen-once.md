@@ -9,5 +9,5 @@ None of them left its output. All attempts but the first ran on a shared 8-core 
 | A `cpu-limit` run with `cpu=40` | One run each with `cpu=40`, with that on `3a6293b`, and with the default of 125 | With 40% of the CPU that they use without faults, the replicas lost 1,626 sessions, and those of `3a6293b` 1,223. That is the known overload. The default passed. The earlier run had lost no session, so its check may have been P6, which both runs violated |
 | Silent exits of the poller's tests with `-race` | 400 runs of the remaining test that changes `GOMAXPROCS`, and 48 s of a program that only changes it during collections | Not reproduced |
 | `TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled/ext4` | 25 runs | Not reproduced |
-| [100,000 connections](hundred-thousand-connections.md) | The test was read. Its full size was not run, because it needs the whole machine | Its first check fails for one session in jeopardy, which fits the recorded stall and election. Not proven |
-| [The heap in `soak`](soak-heap-growth.md) | One full run at `e99b5b1`, with the failing seed and a load average of 8 to 42 | Not reproduced. The heap grew by 19% and resident memory by 5%, within the limits |
+| [100,000 connections](../measurements/hundred-thousand-connections.md) | The test was read. Its full size was not run, because it needs the whole machine | Its first check fails for one session in jeopardy, which fits the recorded stall and election. Not proven |
+| [The heap in `soak`](../measurements/soak-heap-growth.md) | One full run at `e99b5b1`, with the failing seed and a load average of 8 to 42 | Not reproduced. The heap grew by 19% and resident memory by 5%, within the limits |

@@ -3,7 +3,7 @@
 **Who found it.** `consensus` by reading, and `fences` with nodes in lockstep.
 
 **How it showed.** Two disks had forgotten a cold start, and the wall clock was behind their terms, so the next one had the same term despite
-[consensus-3](bug-consensus-3-cold-starts-share-a-term.md). The third voter returned and reported no conflict. The primary committed an entry that only it had.
+[consensus-3](consensus-3-cold-starts-share-a-term.md). The third voter returned and reported no conflict. The primary committed an entry that only it had.
 
 **Cause.** Conflicts were detected by term and index. The voter answered an append with its own commit index, beyond the primary's log.
 

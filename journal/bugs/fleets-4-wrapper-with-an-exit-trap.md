@@ -4,7 +4,7 @@
 
 **How it showed.** A bash wrapper had `trap CLEANUP EXIT` and started its worker without `exec`. The worker exited with status 5 at `join`, and the drill passed.
 
-**Cause.** With that trap, bash catches SIGTERM, reaps the worker during the cleanup, and then ends by SIGTERM. The [fix of cli-21](bug-cli-21-wrapper-hides-failure.md)
+**Cause.** With that trap, bash catches SIGTERM, reaps the worker during the cleanup, and then ends by SIGTERM. The [fix of cli-21](cli-21-wrapper-hides-failure.md)
 sees only the statuses of orphans.
 
 **No fix.** Without tracing the wrapper, only the parent that reaps a process gets its status on the supported kernels. The launcher sees the same as after a

@@ -7,7 +7,7 @@ adopted the other cell. Four of four shards had two owners, and an acknowledged 
 
 **Cause.** The client took the silence of its configured endpoints as proof of a restore, and ignored its connections to learned voters.
 
-**Fix.** A client changes its cell only on [evidence](../docs/discovery.md#one-cell). A backup file carries the IDs of its cell and of that cell's
+**Fix.** A client changes its cell only on [evidence](../../docs/operations/discovery.md#one-cell). A backup file carries the IDs of its cell and of that cell's
 ancestors, a restore passes them to the genesis of the new cell, and every gateway reports them. The survey also asks the learned voters.
 
 Requests could reach another cell in three more ways, which are closed too. A client sent them to a replica without a cell, which held them

@@ -8,6 +8,6 @@
 
 **Fix.** From state format 5 on, such an acquire gets the same answer as on disks with space. It adds no claim and no event.
 
-The removal of an access rule hid a claim in the same way: see [successors-1](bug-successors-1-denial-hides-a-claim.md).
+The removal of an access rule hid a claim in the same way: see [successors-1](successors-1-denial-hides-a-claim.md).
 
 **Test.** `TestRepeatedAcquireIsNotRefusedForDiskSpace` in `internal/core/state`.

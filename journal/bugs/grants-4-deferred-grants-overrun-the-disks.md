@@ -6,7 +6,7 @@
 
 **Cause.** Due work adds to the histories with almost no log, so only the measurement every 500 ms saw it.
 
-**Fix.** While space is low, the growth of the unflushed state causes a measurement as that of the log does, and the log waits for its flush. [runbooks-1](bug-runbooks-1-grants-to-waiters-fill-the-disks.md) has the comparison.
+**Fix.** While space is low, the growth of the unflushed state causes a measurement as that of the log does, and the log waits for its flush. [runbooks-1](runbooks-1-grants-to-waiters-fill-the-disks.md) has the comparison.
 The tester's script then passed in three of three runs.
 
 **Second cause.** When the 53,000 waiters closed instead, one or two replicas still failed in two of six runs. A flush that deletes more than it writes cleaned nothing, so a burst of them could take the space

@@ -20,4 +20,4 @@ rule. All 9 have 20 workers, which notice the outage over 5 s.
 **Test.** `TestReportsOfAWorkerThatHasLeftHideNoBadShard` and `TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard`.
 `TestReportsOfOneOfTwoWorkersHideNoBadShard` is the expected failure for two workers.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

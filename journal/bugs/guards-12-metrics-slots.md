@@ -6,6 +6,6 @@
 
 **Cause.** The four slots were common to all clients.
 
-**Fix.** Each client has a share of 32 slots, as for [request bodies](bug-guards-3-http-body-budget.md).
+**Fix.** Each client has a share of 32 slots, as for [request bodies](guards-3-http-body-budget.md).
 
 **Test.** `TestScrapesOfOneClientRefuseNoOther` in `internal/server/httpapi`.

@@ -4,7 +4,7 @@
 
 **Symptom.** It exited with 6 after about 21 evicted connections.
 
-**Cause.** That of [core-7](bug-core-7-group-page-exceeds-frame.md).
+**Cause.** That of [core-7](core-7-group-page-exceeds-frame.md).
 
 **Fix.** The same.
 

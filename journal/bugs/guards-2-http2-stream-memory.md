@@ -9,6 +9,6 @@
 **Fix.** A stream now counts its header beyond 4 KiB, and 8 KiB while its handler waits for the client to send or to read. The existing
 eviction then closes the largest connections. Charging every handler was rejected, because a few thousand ordinary watches would fill
 the budget; the gateway already limits the number of requests that wait for it. See also
-[guards-7](bug-guards-7-unauthenticated-connections.md).
+[guards-7](guards-7-unauthenticated-connections.md).
 
 **Test.** `TestStreamsThatTheClientHoldsCountAsBuffered` in `internal/network/http2server`.

@@ -19,4 +19,4 @@ A needless move does less harm than an unserved shard.
 
 **Test.** `TestRetriesOfAShardThatFailsSlowlyMoveNoOtherShard` in `internal/core/planner`, an expected failure.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -7,7 +7,7 @@ and most stayed unserved for a minute after the outage.
 
 **Cause.** Those shards are blamed before the outage is recognized. That withdraws all failures of the bad worker, and `moveFailed` gives it every failed shard.
 
-**Attempts.** None was kept. The schedules and the cells are as in [handovers-2](bug-handovers-2-resize-after-an-outage.md).
+**Attempts.** None was kept. The schedules and the cells are as in [handovers-2](handovers-2-resize-after-an-outage.md).
 
 | Attempt | Planner tests | Outage and a bad worker (872) | Outage alone (709) |
 |---|---|---|---|
@@ -20,4 +20,4 @@ after an outage, so it harms the class that it is meant for: in its worst schedu
 
 **Test.** `TestBadWorkerStaysFailingAtTheStartOfAnOutage` in `internal/core/planner` is the expected failure.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -22,4 +22,4 @@ and the planner has to remember the times of grants, which a new primary lacks. 
 
 **Test.** `TestResizeAfterAnOutageMovesNoServedShard` in `internal/core/planner` is the expected failure.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -5,7 +5,7 @@
 **How it showed.** The owner released a shard within 200 ms after `acl rm` of its successor's rule, and the successor got it. That Python worker could not read its grants,
 so the shard had no handler until its session ended.
 
-**Cause.** The check of [guards-10](bug-guards-10-grant-after-rule-removal.md) applies only to the claims of acquires. A successor's claim lasts until the planner's next round.
+**Cause.** The check of [guards-10](guards-10-grant-after-rule-removal.md) applies only to the claims of acquires. A successor's claim lasts until the planner's next round.
 
 **Fix.** From state format 5 on, a successor that is no operator needs `lock` on its group's path at its turn, and is otherwise cancelled. The planner then gives
 the shard to another worker. The tester proposed the claim's flag `needsRule`. That would check the shard's path, although a worker needs the group's to read its

@@ -10,6 +10,6 @@ includes its downtime, so it reported recent service to the restarted winner.
 
 **Fix.** While the time of service is only the start, the first heartbeat sets the baseline and adds nothing.
 
-**Cost.** That of [extensions-1](bug-extensions-1-delayed-admission-hides-an-outage.md), which the wrong sum had often hidden.
+**Cost.** That of [extensions-1](extensions-1-delayed-admission-hides-an-outage.md), which the wrong sum had often hidden.
 
 **Test.** `TestDelayedFirstHeartbeatHidesNoOutage` in the simulation. Of the trials of the tester's script that met the trigger, 1 of 1 failed before, and 0 of 3 afterwards.

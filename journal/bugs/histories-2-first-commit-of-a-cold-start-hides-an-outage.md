@@ -4,7 +4,7 @@
 
 **How it showed.** All five voters rebooted. A winner with a slow disk lost its role just after the first commit. No lease was extended.
 
-**Cause.** That of [timelines-3](bug-timelines-3-earlier-stamp-hides-an-outage.md). The winner still withheld its extension when the backups applied the stamps from before the outage.
+**Cause.** That of [timelines-3](timelines-3-earlier-stamp-hides-an-outage.md). The winner still withheld its extension when the backups applied the stamps from before the outage.
 
 **Fix.** Only a stamp of the current term counts as service.
 

@@ -10,7 +10,7 @@ sends copies only to unverified voters, and no vote request caused a relay.
 
 **Fix.** A verified voter that hears a trusted quorum, but no verified majority, requests the suffix for itself once a second. The rules for storing
 a copy, and for votes and quorums, are unchanged: verified voters have stored relayed copies since ballots-3, and
-[that is safe](bug-incarnations-1-relayed-membership-changes.md). Sending to every verified voter would be shorter, but would also copy entries in
+[that is safe](incarnations-1-relayed-membership-changes.md). Sending to every verified voter would be shorter, but would also copy entries in
 every minority partition and at the start of ordinary failovers.
 
 **Test.** `TestPartlyConnectedVoterBlocksNoVerifiedNeighbor` in `internal/testing/sim`.

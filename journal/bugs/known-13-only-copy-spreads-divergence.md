@@ -10,7 +10,7 @@
 only evidence, but the two had no index to compare, and the snapshot replaced it. Seed 82003731 of an earlier commit failed in this way.
 
 **Fix.** A replica keeps its log from the last confirmed entry on. A divergence is never confirmed, so a voter that has applied that entry
-catches up from the log, and disputes the state. Storing the latest checksums, which an [earlier entry](confirmed-answers.md#what-stays-open-and-why)
+catches up from the log, and disputes the state. Storing the latest checksums, which an [earlier entry](../decisions/confirmed-answers.md#what-stays-open-and-why)
 proposed, would cost a write for each batch and cover only a bounded distance.
 
 **Cost.** A replica truncates nothing after a start until its first confirmation. A lack of disk space overrides the rule, as it does every other retention.

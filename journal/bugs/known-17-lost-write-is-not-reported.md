@@ -18,6 +18,6 @@ process and an orderly reboot.
   syncs and only shorten the window: the client has its answer before the backup learns of the commit. The backup's log is then the same as
   if only it had received the entry, which is usual after a power loss and loses nothing.
 - *The loss itself.* The four running disks are identical to those after a power loss without that write, in which the fifth machine
-  failed. The cell must serve then. [Waiting for every voter](cold-start.md) is the only alternative.
+  failed. The cell must serve then. [Waiting for every voter](../decisions/cold-start.md) is the only alternative.
 
 **Test.** `TestBackupReportsTheLossOfTheLastWrite` in `internal/server`, which has both limits as expected failures.

@@ -16,7 +16,7 @@ processes dead only the kernel can act, and these are the means that we know it 
 |---|---|
 | A parent-death signal | `fork` clears it |
 | An I/O signal or a hangup to the caller's group | Also kills the calling script and the rest of its pipeline |
-| The same, with COMMAND in its own group | [Breaks terminals](lock-command-supervisor.md), and `setsid` leaves it |
+| The same, with COMMAND in its own group | [Breaks terminals](../decisions/lock-command-supervisor.md), and `setsid` leaves it |
 | `PTRACE_O_EXITKILL`, or a seccomp notification for each `fork` | Disables `sudo`; the former also debuggers and a nested `lock` |
 | The death of a PID namespace's first process | Needs privileges or a user namespace, and changes the IDs that COMMAND sees |
 | A cgroup | Needs delegation, and a surviving process that writes `cgroup.kill`. A service manager is one, so a systemd unit has no gap |

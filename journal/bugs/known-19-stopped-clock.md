@@ -8,7 +8,7 @@
 
 **Why no fix exists.** Until its next message arrives, the resumed guest has the same memory and clock readings as one that was never paused.
 It must answer alike in both histories, so it either trusts the lease in both, or asks a majority in both. Asking is what reads do by default, and what a
-sequencer does for a lock. `--master-lease` is by definition the choice not to ask. [stopped-clocks.md](stopped-clocks.md) has the rejected options.
+sequencer does for a lock. `--master-lease` is by definition the choice not to ask. [stopped-clocks.md](../decisions/stopped-clocks.md) has the rejected options.
 
 **Tests,** as expected failures: `TestClientWhoseClockStopsNoticesTheLossOfItsLock` in `internal/server`, and
 `TestMasterLeaseOfAPrimaryThatWasPausedWithItsClockServesNoStaleRead` in the simulation.

@@ -5,7 +5,7 @@
 **Symptom.** `f080a60` raised the timeout of a handshake to 57 s, so that a dial kept its position in a listener's queue. In seed 9110709, a client
 whose replicas lost power during its handshakes then did not dial again in time. `622ebc1` returned to 15 s. Neither side had a test of its own.
 
-**Cause.** A handshake that waits in a queue looks like one whose machine has failed. [Keepalives](bug-history-4-dormant-connection.md) now tell them apart once the machine has restarted.
+**Cause.** A handshake that waits in a queue looks like one whose machine has failed. [Keepalives](history-4-dormant-connection.md) now tell them apart once the machine has restarted.
 
 **Fix.** The product is unchanged, because 15 s satisfies both sides.
 

@@ -1,6 +1,6 @@
 # known-20: a majority waits for an operator after a reboot or a dispute
 
-**Found by** the list of known bugs. **Open.** The full disk has [its own entry](bug-known-20-full-replica-does-not-relay.md).
+**Found by** the list of known bugs. **Open.** The full disk has [its own entry](known-20-full-replica-does-not-relay.md).
 
 **Symptom.** Three of five voters run and serve nothing, until another starts or an operator confirms a disk or a state.
 

@@ -9,7 +9,7 @@ The test is `TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser`.
 **Drills: fixed.** In such a sandbox a drill uses TLS, as it does on several machines, so only holders of its certificates reach the cell's data. A script
 can still set `tls` to `false`, and the profiling listener has no TLS. The test is `TestDrillUsesTLSWhereTheKernelIdentifiesNoUser`.
 
-**Keys: fixed later by the [Helm chart](helm-chart.md),** with a StatefulSet for each member. The first attempt follows. The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
+**Keys: fixed later by the [Helm chart](../decisions/helm-chart.md),** with a StatefulSet for each member. The first attempt follows. The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
 permission, and a leak of one requires a new CA, so the other keys add only the names of other members.
 
 | Option | Outcome |
@@ -25,7 +25,7 @@ permission, and a leak of one requires a new CA, so the other keys add only the 
 No fix exists while that stream is the only destination. If it is blocked, the replica either waits for it, which it must never do, or acknowledges a change
 whose record is only in memory. A local file that is synced before the response would still miss a change that commits after its gateway has crashed,
 and is lost with the machine. The remaining design is an [audit log in the replicated
-state](audit-log.md), which needs a new stored format and interface, and was not built.
+state](../decisions/audit-log.md), which needs a new stored format and interface, and was not built.
 `TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash` is the expected failure.
 
-The [administrative history](file-history.md) has since replicated the records of changes, so a crash no longer loses them.
+The [administrative history](../decisions/file-history.md) has since replicated the records of changes, so a crash no longer loses them.

@@ -5,7 +5,7 @@
 **Symptom.** The primary restarts every 3 s, and connections wait for over 1 s at each successor. A crashed client's session then lasts about four leases.
 Failovers alone do not cause this, nor does a backlog more than 45 s after an election.
 
-**Cause.** Each election starts 45 s in which a backlog slows the lease clock to a quarter, [for clients that still wait](recovery-from-overload.md).
+**Cause.** Each election starts 45 s in which a backlog slows the lease clock to a quarter, [for clients that still wait](../decisions/recovery-from-overload.md).
 
 **What was tried.** With the slow clock only after an outage of over 2 s, the crashed session expired in time. But a healthy client that could not reach
 the cell during the backlog lost its session, which breaks P6. Letting a successor inherit the end of the 45 s was not built: it would not shorten

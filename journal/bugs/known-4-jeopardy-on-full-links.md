@@ -1,6 +1,6 @@
 # known-4: full links put healthy sessions in jeopardy (open)
 
-**Who found it.** The runs [on real links](simulated-flow-control.md).
+**Who found it.** The runs [on real links](../decisions/simulated-flow-control.md).
 
 **How it showed.** In the simulator, the links of the reference fleet suddenly get a packet limit, and the primary is paused twice. Sessions
 entered jeopardy in two of two seeds at 3,000 and at 5,000 packets a second, and in none at 7,000.
@@ -24,6 +24,6 @@ admitted. No session entered jeopardy. This had no TLS and no failover, and the 
 **A slow election added to it.** Seed 11 of `TestFlowControl/paused` failed in its set-up. The starting clients survey all five replicas, which
 fills the links. The primary's round trip reaches 0.81 s, and it steps down at 4.8 s. The links are idle by 5.8 s, but the next campaign starts at 8.0 s:
 the election timeout included three times the last measured round trip, and nothing measured it without a primary.
-[That is fixed](bug-known-1-takeover-behind-a-packet-limit.md).
+[That is fixed](known-1-takeover-behind-a-packet-limit.md).
 
 **Test.** `TestSessionsStaySafeOnLinksThatSuddenlyFill` in `internal/testing/sim` is the expected failure.

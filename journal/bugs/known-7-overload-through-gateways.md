@@ -1,6 +1,6 @@
 # known-7: operations did not finish under overload through gateways (not reproduced as a hang)
 
-**Who found it.** The run at [ten times the rates](four-and-ten-times-the-rates.md).
+**Who found it.** The run at [ten times the rates](../measurements/four-and-ten-times-the-rates.md).
 
 **How it showed.** 1.4 million operations were unfinished on half-idle machines, and reads were slowest.
 

@@ -32,7 +32,7 @@ process delays the escape from a paused replica. With the second, so does a load
 **Test.** `test_only_new_or_changed_files_are_read` in `clients/python/tests/test_credentials.py`.
 `test_session_needs_no_new_connection_after_a_pause_of_the_cell` in `test_failover.py` is the expected failure. It shows the cause, since the loss depends on speed.
 
-**Later.** A connection now stays open for its late response, and that test passes. As many sessions expire as before; see [dial-scheduler](dial-scheduler.md#python).
+**Later.** A connection now stays open for its late response, and that test passes. As many sessions expire as before; see [dial-scheduler](../decisions/dial-scheduler.md#python).
 
 **With the faster client.** Each request now costs under half of the CPU time. In one run each with 6% of the time, 60 of 150 sessions expired instead of 106. With 180 sessions of 90 clients,
 the threaded API lost 67 and asyncio 27, so the GIL is not the only cause. With asyncio, the renewals abandoned 650 handshakes during the pause. After it they completed 530, where 30 clients needed one.

@@ -1,6 +1,6 @@
 # Clients of a surviving minority dialed the dead majority twice a second
 
-**Who found it.** The full-size `majority-loss` drill. The fix of [goclient-5](bug-goclient-5-dial-budget-loses-sessions.md) caused it.
+**Who found it.** The full-size `majority-loss` drill. The fix of [goclient-5](goclient-5-dial-budget-loses-sessions.md) caused it.
 
 **How it showed.** On one 32-core machine, `3a6293b` passed three runs of three in about 90 s. `4ff7b9f` ended none within 400 s. Its 40,000
 clients dialed 30,000 times a second, and the kernel took all cores.

@@ -1,6 +1,6 @@
 # migrations-1: one failed read during a range deletion set intact data aside
 
-**Who found it.** The tester `migrations`. It was a regression of the change for [reviewer-1](bug-reviewer-1-deletions-fill-the-disks.md), and is in no release.
+**Who found it.** The tester `migrations`. It was a regression of the change for [reviewer-1](reviewer-1-deletions-fill-the-disks.md), and is in no release.
 
 **How it showed.** On a low disk, one `EIO` during a trim of the watch history was reported as `key out of order in the block`. A sole voter then belonged to no cell.
 

@@ -16,5 +16,5 @@ The cell cannot know that a stopped voter is intact, and a dead one must be remo
 
 **Test.** `TestOnlyIntactVoterIsNotRemoved` and `TestRemovedPrimaryTransfersToAnIntactVoter` in the simulation.
 
-The same tester read the change of the simulation's log checker for [upgrades-2](bug-upgrades-2-removal-starts-the-upgrade-early.md). It had lost an incidental check of
+The same tester read the change of the simulation's log checker for [upgrades-2](upgrades-2-removal-starts-the-upgrade-early.md). It had lost an incidental check of
 a new cell's format, which `TestNewCellStartsWithTheNewestFormat` now makes.

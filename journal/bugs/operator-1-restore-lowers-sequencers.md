@@ -7,7 +7,7 @@ with `--floor 1000` after a cold start issued session ID 2001 after 179949711459
 
 **Cause.** A restore added its floor to the counters of the file, whatever the old cell had added since.
 
-**Fix.** A restore raises the counters to the time plus the offset of [consensus-6](bug-consensus-6-cold-start-repeats-sequencers.md),
+**Fix.** A restore raises the counters to the time plus the offset of [consensus-6](consensus-6-cold-start-repeats-sequencers.md),
 which a backup file holds. A floor above that becomes the new offset, so a repeated command gives higher values. No rule can make a
 restore exceed a floor that only an earlier restore was given, since neither the file nor the command then has it.
 

@@ -7,6 +7,6 @@ without end.
 
 **Cause.** The old primary did not know the operation, and relayed it to itself.
 
-**Fix.** As for [operator-2](bug-operator-2-relayed-shard-filter.md): the read is relayed only from format 4 on.
+**Fix.** As for [operator-2](operator-2-relayed-shard-filter.md): the read is relayed only from format 4 on.
 
 **Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed` in `internal/core/router`.

@@ -11,7 +11,7 @@ blocked those of all other principals.
 
 | Option | Decision |
 |---|---|
-| The [shares](principal-shares.md) of ordinary requests | They queue a request until an earlier one ends, which a watch never does |
+| The [shares](../decisions/principal-shares.md) of ordinary requests | They queue a request until an earlier one ends, which a watch never does |
 | Half of what is free for each principal | Halves the limit of a single fleet as soon as the rules name a second principal |
 | A reserve above the limit | `--max-watches` would no longer bound memory, and the first principal would keep most |
 | Preemption | Chosen. It acts only on a request that would have been refused |

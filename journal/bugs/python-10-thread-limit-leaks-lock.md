@@ -7,7 +7,7 @@
 **Cause.** Only a new thread repeated the release.
 
 **Fix.** `release()` raises its own error, and the next successful renewal repeats the release, as in
-[python-3](bug-python-3-refused-release-leaks-lock.md). That attempt ends when the following renewal is due, because both can
+[python-3](python-3-refused-release-leaks-lock.md). That attempt ends when the following renewal is due, because both can
 share a thread.
 
 **Test.** `test_failed_release_continues_at_the_thread_limit` in `clients/python/tests/test_locks.py`.

@@ -1,6 +1,6 @@
 # quorum-1: a cold start waited for a whole catch-up
 
-**Who found it.** `quorum`, in the fix of [reports-1](bug-reports-1-cloned-member-splits-cell.md).
+**Who found it.** `quorum`, in the fix of [reports-1](reports-1-cloned-member-splits-cell.md).
 
 **How it showed.** One of three voters was stopped during writes, and the other two rebooted. With all three running, the cell served
 after 27 s instead of 0.6 s.
@@ -9,7 +9,7 @@ after 27 s instead of 0.6 s.
 superseded process. That voter first needed a snapshot.
 
 **Fix.** The rule is removed, because it broke P7a under an ordinary fault to close a much rarer case.
-A [fence](bug-reports-1-clone-beside-a-lagging-voter.md) now closes that case.
+A [fence](reports-1-clone-beside-a-lagging-voter.md) now closes that case.
 
 **The same wait elsewhere.** A candidate won with the first trusted quorum and ignored later votes. An election of five was therefore never
 unanimous, and waited if two voters lagged. So did an election of three that a lagging and a current verified voter won before a rebooted one

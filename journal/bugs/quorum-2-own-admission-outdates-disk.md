@@ -1,6 +1,6 @@
 # quorum-2: a replica took its own admission for that of a clone
 
-**Who found it.** `quorum`, in the fix of [reports-1](bug-reports-1-cloned-member-splits-cell.md).
+**Who found it.** `quorum`, in the fix of [reports-1](reports-1-cloned-member-splits-cell.md).
 
 **How it showed.** An idle cell rebooted just after its upgrade to format 5. One or two current disks were marked as outdated, and the
 cell stayed down.

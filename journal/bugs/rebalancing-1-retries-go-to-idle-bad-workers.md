@@ -12,4 +12,4 @@ once they are a minute apart, to a random one (fleets-3).
 
 **Test.** `TestRepairedShardIsServedSoonBesideIdleBadWorkers` in `internal/core/planner`, an expected failure.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

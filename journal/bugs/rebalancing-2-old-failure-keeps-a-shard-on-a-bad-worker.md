@@ -12,4 +12,4 @@ keep the list of suspects from expiring. With the third worker in the group, fai
 
 **Test.** `TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo` in `internal/core/planner`, an expected failure.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -1,6 +1,6 @@
 # reboots-1 and reboots-2: the offset depended on the state that gave it
 
-**Who found it.** `reboots`, in the fix of [quorum-3](bug-quorum-3-two-offsets-for-one-floor.md).
+**Who found it.** `reboots`, in the fix of [quorum-3](quorum-3-two-offsets-for-one-floor.md).
 
 **How it showed.** With a high floor, a restore across the upgrade lowered the sequencers after a cold start of `3a6293b` (reboots-1),
 or if the floor was less than 51 days ahead (reboots-2).

@@ -1,6 +1,6 @@
 # reports-1: a clone that voted beside a lagging voter gave two primaries
 
-**Who found it.** `reports`. The fix of [quorum-1](bug-quorum-1-cold-start-waits-for-catch-up.md) had reopened this case.
+**Who found it.** `reports`. The fix of [quorum-1](quorum-1-cold-start-waits-for-catch-up.md) had reopened this case.
 
 **How it showed.** A, B and a clone of C elected A. A and the clone committed entries that B missed. B and the original of C then elected a
 primary without them. No reboot was needed: the same happened if a clone's vote arrived before that of a verified majority.
@@ -9,7 +9,7 @@ primary without them. No reboot was needed: the same happened if a clone's vote 
 
 **Fix.** A candidate that hears from all voters names the unverified ones in its vote requests. Each voter keeps a fence for them in
 its continuity record, and sends the fences with its later votes. A candidate does not count a fenced voter as verified unless its log has an
-incarnation after those that the fence covers. The first version covered every earlier term, which caused [ballots-1](bug-ballots-1-fence-stops-a-verified-majority.md). A replica
+incarnation after those that the fence covers. The first version covered every earlier term, which caused [ballots-1](ballots-1-fence-stops-a-verified-majority.md). A replica
 drops its fences once it has delivered all entries of the election. A bare majority commits those entries only if every unverified vote was named.
 
 | Option | Decision |
@@ -21,7 +21,7 @@ drops its fences once it has delivered all entries of the election. A bare major
 | Store the fences with the identity | Each such vote would wait for another sync, and fail on a full disk |
 
 **Cost.** 513 bytes in the continuity record. A reboot erases the fences, but also the verified state.
-Confirming that disk while the original of a clone runs was then like confirming an old one, so the fences have [moved to the log](bug-ballots-2-reboot-erases-fences.md).
+Confirming that disk while the original of a clone runs was then like confirming an old one, so the fences have [moved to the log](ballots-2-reboot-erases-fences.md).
 
 **Test.** `TestCloneInAColdStartSupersedesTheOriginalOn...`, `TestCloneBesideAVerifiedMajoritySupersedesTheOriginalOnALaggingVoter` and
 `TestVoterThatMissedAColdStartCompletesAMajorityWithARebootedOne` in the simulation, and `FENCE_UNVERIFIED_VOTERS` in `model/incarnation.pml`.

@@ -21,7 +21,7 @@ first entry. A process that sees its successor's entry stops before it stores it
 | A new Raft ID for each unverified start | Every reboot would be a joint change, during which the member has no vote that survives a power loss |
 | **Verified starts inherit the incarnation from their own log** | Chosen. A process crash changes nothing, and nothing new is stored locally |
 
-After a unanimous cold start, any majority commits the first entry. A [fence](bug-reports-1-clone-beside-a-lagging-voter.md) keeps a verified voter
+After a unanimous cold start, any majority commits the first entry. A [fence](reports-1-clone-beside-a-lagging-voter.md) keeps a verified voter
 that missed it from electing a primary with the superseded process. Checksum reports are not filtered: a superseded process holds a prefix of
 the committed log, so its checksum is as good a witness as any, and two processes of one name exchange no messages.
 

@@ -22,4 +22,4 @@ At the usual period, on a loaded machine, it made no difference (4.4 and 6.3 MiB
 
 **Failed attempt.** Deferring grants only on exhausted disks would let a standby take over for longer. That threshold has no hysteresis, so the grants can resume after each compaction. With the script above,
 one replica then failed with ENOSPC and did not start again. The bursts also took 27 MiB, more than that threshold leaves on 1 GiB. The change was not kept.
-That run preceded the second fix of [grants-4](bug-grants-4-deferred-grants-overrun-the-disks.md), which may have been its cause.
+That run preceded the second fix of [grants-4](grants-4-deferred-grants-overrun-the-disks.md), which may have been its cause.

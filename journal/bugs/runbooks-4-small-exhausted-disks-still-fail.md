@@ -6,10 +6,10 @@
 Within 25 s every replica failed with ENOSPC, and in some runs none became ready again.
 
 **Cause.** Samples of the files at the least free space showed three or four log segments of 2 MiB, and about 2 MiB of state. The threshold of
-[reserve-1](bug-reserve-1-allowances-stop-a-small-cell.md) left two sixteenths of the reserve beside the allowances. The segments (three sixteenths), the unflushed and unmeasured
+[reserve-1](reserve-1-allowances-stop-a-small-cell.md) left two sixteenths of the reserve beside the allowances. The segments (three sixteenths), the unflushed and unmeasured
 log (five), its flush (five) and the garbage (two) were bounded only by the whole reserve, at every size of disk. A restart needed a full segment, and compacted only after a flush.
 
-**Fix.** All of those limits are now fractions of the free space beyond that for deletions (`getWorkingBytes`), between 2 MiB, or [a quarter of the free space](bug-volumes-1-refused-writes-starve-renewals.md), and the reserve. They shrink as they are used, so the
+**Fix.** All of those limits are now fractions of the free space beyond that for deletions (`getWorkingBytes`), between 2 MiB, or [a quarter of the free space](volumes-1-refused-writes-starve-renewals.md), and the reserve. They shrink as they are used, so the
 threshold stays as it was from 256 MiB on. Below that it is at least 6 MiB, or half the reserve, because the allowances do not shrink. After ENOSPC, `ReclaimSpace` also rewrites about one partition.
 
 | Volumes | Free at the threshold | Least free space |

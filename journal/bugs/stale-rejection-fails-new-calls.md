@@ -1,6 +1,6 @@
 # stale-rejection: calls failed with `ErrUnauthenticated` after the credentials had become valid
 
-**Who found it.** A review of the [dial budget](bug-majority-loss-dial-rate.md).
+**Who found it.** A review of the [dial budget](majority-loss-dial-rate.md).
 
 **How it showed.** In the model of the Go client, the cell refused a client's certificate for a minute, and then accepted it. New calls
 still failed at once, with an error that is not retryable.

@@ -9,7 +9,7 @@ and set their data aside. None of 124 acknowledged files was readable, and `stat
 already replayed the log, the index covered entries that were only in memory, and the log was truncated up to it.
 
 **Fix.** `Directory.LoadDurableIndex` reads the index from the flushed files, below the write buffer, so it is right whenever it is
-called. It has no cost. [reports-2](bug-reports-2-remounted-volume-is-overwritten.md) covers the advice.
+called. It has no cost. [reports-2](reports-2-remounted-volume-is-overwritten.md) covers the advice.
 `backup extract` now warns of such a gap (`TestExtractWarnsOfAGapBetweenTheStateAndTheLog`).
 
 **Test.** `TestEntriesAppliedDuringTheStartDoNotCountAsDurable`. Two tests that restarted a whole replica on virtual time never hit the

@@ -15,8 +15,8 @@ cleaning. The failed flush then left uncommitted tails, which nothing freed.
 | Claims and their histories | Refused at a quarter of the reserve **beyond the space for deletions** |
 | Tombstones, events of deletes and releases, range deletions | That space: twice the tables and one partition. A range deletion copies only the partition at its boundary |
 | Merges | **Postponed if they need over a quarter of the free space** |
-| Cleaning beside a view | [storage-4](bug-storage-4-views-consume-the-reserve.md) |
-| Results of requests | [storage-5](bug-storage-5-refused-writes-fill-the-disks.md) |
+| Cleaning beside a view | [storage-4](storage-4-views-consume-the-reserve.md) |
+| Results of requests | [storage-5](storage-5-refused-writes-fill-the-disks.md) |
 | Tails of a failed flush | **Truncated when the store opens** |
 | Log | Truncated first, as before |
 | Received snapshot | Deleted when it does not fit, as before |
@@ -30,7 +30,7 @@ the promised histories in any case. If only the backups' disks are that small, t
 
 **No fix exists for keyed results.** A cell that accepts keyed writes either lets their results fill the disk or refuses some earlier, and
 `rm` ends neither refusal unless it forgets results. A retry would then execute twice; see
-[storage-5](bug-storage-5-refused-writes-fill-the-disks.md). They expire after their retention.
+[storage-5](storage-5-refused-writes-fill-the-disks.md). They expire after their retention.
 
 **Tests.** `TestAcquiresLeaveTheSpaceOfDeletions`, `TestMergeWaitsForSpace`, `TestOpenFreesTheTailOfAFailedFlush`,
 `TestFullCellWithoutFilesFreesItsHistories` and `TestCellThatHistoriesHaveFilledRecovers`.

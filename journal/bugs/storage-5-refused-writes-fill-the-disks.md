@@ -7,7 +7,7 @@
 **Cause.** Every refusal was stored, without a bound.
 
 **Fix.** Bounded space cannot remember an unbounded number of keys, and a rejection that is forgotten is
-[not final](bug-consensus-9-keyed-rejection-executes-later.md). From state format 5 on, an *account* therefore counts each user's
+[not final](consensus-9-keyed-rejection-executes-later.md). From state format 5 on, an *account* therefore counts each user's
 results outside the storage quota. Beyond its limit, the request gets `overloaded`, which names the cause, stores nothing and is not final.
 While acquires are refused, the limit also covers gateway-assigned IDs and the joins and reports of shard workers.
 
@@ -54,15 +54,15 @@ The same flood now leaves over 4 MiB free, and `rm -r` ends the refusals.
 threshold was the space for deletions alone. With 17 MB/s of refused writes beside the flood, the log and a compaction then took the last
 free bytes, and one replica restarted. The threshold now includes the margin that a compaction leaves to the log.
 
-**Cost.** On exhausted disks, ST10 and DM17 hold only within [the allowances](../docs/disk-space.md#exhausted-disks). Until then, one user's deletes of
+**Cost.** On exhausted disks, ST10 and DM17 hold only within [the allowances](../../docs/operations/disk-space.md#exhausted-disks). Until then, one user's deletes of
 absent files can take the disks there, and so stop the acquires of all. The header of state format 5 has one more field.
 
-Later, [administration](bug-auditor-8-full-disks-refuse-administration.md) got an allowance, and [`rm` learned to omit its key](bug-auditor-1-rm-refused-on-exhausted-disks.md).
+Later, [administration](auditor-8-full-disks-refuse-administration.md) got an allowance, and [`rm` learned to omit its key](auditor-1-rm-refused-on-exhausted-disks.md).
 `TestExhaustedDisksRefuseNoKeyedDelete` and `TestExhaustedDisksRefuseNoSession` are the expected failures for what remains.
 
 **The replica that was not ready.** Refused writes pass through the log with their content, and a full replica keeps little log. A backup that falls behind
 then needs a snapshot, for which it has no room beside its old state. It returned by itself after `rm -r` in every run. It cannot
-delete its old state first, for the reason in [known-20](bug-known-20-full-replica-does-not-relay.md).
+delete its old state first, for the reason in [known-20](known-20-full-replica-does-not-relay.md).
 
 **Tests.** `TestNoRequestGrowsTheStateWithoutBoundOnExhaustedDisks`, `TestRemovalsThatFreeSpaceNeedNoAllowance`,
 `TestRemovalsWithoutAnEffectHaveNoLimitAndUseNoneOfTheRefusals` and `TestGrowthIsRefusedOnlyWhileDeletionsLackTheirSpace`.

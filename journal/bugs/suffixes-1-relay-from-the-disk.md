@@ -2,7 +2,7 @@
 
 **Who found it.** An earlier lead, reproduced in the simulator.
 
-**How it showed.** The four connected voters of [consensus-4](bug-consensus-4-partly-connected-voter-blocks-cold-start.md) had no primary for the
+**How it showed.** The four connected voters of [consensus-4](consensus-4-partly-connected-voter-blocks-cold-start.md) had no primary for the
 30 s of the test, after the holder of the longest log had restarted.
 
 **Cause.** A request only started the read, and the next request had to find its result within 1 s. Requests follow campaigns, which are at least 1.28 s

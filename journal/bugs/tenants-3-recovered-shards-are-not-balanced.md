@@ -8,7 +8,7 @@
 such a shard in a drain or after a crash.
 
 **Fix.** From format 5 on, that ends a minute after the last retry. Changing only the planner caused
-[workers-1](bug-workers-1-bad-worker-blames-recovered-shards.md).
+[workers-1](workers-1-bad-worker-blames-recovered-shards.md).
 Cost: balancing can disturb a shard that only its owner can serve after one minute
 instead of five.
 

@@ -6,7 +6,7 @@
 The client read continuously.
 
 **Cause.** A response counted as stalled from the moment at which its handler got it, so the time that the replica needed to encode 2 million
-events counted against the client. Also, since [guards-2](bug-guards-2-http2-stream-memory.md), each blocked writer was charged 8 KiB, which
+events counted against the client. Also, since [guards-2](guards-2-http2-stream-memory.md), each blocked writer was charged 8 KiB, which
 let a few thousand briefly blocked watches exceed the buffer memory.
 
 **Fix.** An HTTP/2 response is stalled only while its write waits for the client. The writer of an open watch is not charged, because the

@@ -5,7 +5,7 @@
 **How it showed.** A verified majority elected a caught-up primary, which proposed more than 1 MiB of waiting writes. The vote of a rebooted
 voter arrived before the first commit. Nothing committed until the primary resigned, 5 to 7 s later.
 
-**Cause.** The incarnation of a late vote joins the first commit, and followed the writes. [Lower acknowledgements are held](bug-fences-1-late-vote-splits-the-first-commit.md),
+**Cause.** The incarnation of a late vote joins the first commit, and followed the writes. [Lower acknowledgements are held](fences-1-late-vote-splits-the-first-commit.md),
 so the library never freed its window of `MaxInflightBytes`, and never sent that entry.
 
 **Fix.** A primary withholds client entries until its first commit whenever it accepts late votes, as the winner of a cold start already did.

@@ -8,6 +8,6 @@
 
 **Fix.** Only the withdrawal of a lock wait is exempt, since the admitted acquires bound those.
 
-These limits now apply only on [exhausted disks](bug-storage-5-refused-writes-fill-the-disks.md), where the withdrawals have one too.
+These limits now apply only on [exhausted disks](storage-5-refused-writes-fill-the-disks.md), where the withdrawals have one too.
 
 **Test.** `TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete` in `internal/core/state`.

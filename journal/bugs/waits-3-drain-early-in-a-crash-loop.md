@@ -7,9 +7,9 @@
 **Cause.** A loop was recognized only once one of its sessions was unresponsive, which takes 6 s.
 
 **Fix.** More restarts than crashes under one name show it too. The first rule, two restarts with one name, caused
-[tenants-2](bug-tenants-2-shared-name-is-no-crash-loop.md). A loop under new names still needs those 6 s, and is an expected failure:
-counting by host caused [workers-2](bug-workers-2-staggered-crashes-lose-shares.md).
+[tenants-2](tenants-2-shared-name-is-no-crash-loop.md). A loop under new names still needs those 6 s, and is an expected failure:
+counting by host caused [workers-2](workers-2-staggered-crashes-lose-shares.md).
 
 **Test.** `TestDrainEarlyInACrashLoopGivesNoShardToADeadSession` in `internal/core/planner`.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

@@ -1,6 +1,6 @@
 # windows-1: writes that timed out lengthened the primary's queue, and starved the renewals
 
-**Who found it.** A lead of [volumes-1](bug-volumes-1-refused-writes-starve-renewals.md), from reading. It was reproduced in the simulator, not on real processes.
+**Who found it.** A lead of [volumes-1](volumes-1-refused-writes-starve-renewals.md), from reading. It was reproduced in the simulator, not on real processes.
 
 **How it showed.** Syncs took 400 ms on three replicas, and 200 clients offered 5 MB of writes a second, over twice what the cell stored. After 13 s, the
 uncommitted entries grew from about 10 to 277. All 201 sessions entered jeopardy, and that of an idle client did not recover.

@@ -10,11 +10,11 @@ happened if three workers drained and only the fourth crashed.
 **Fix.** The count lasts as long as the growth of the backoff, which is five minutes after its end. No count explains the workers that
 drained, so the rule again applies only to names, not to hosts.
 
-**Open.** That undoes a part of the fix of [waits-3](bug-waits-3-drain-early-in-a-crash-loop.md): a loop under new names is recognized only
+**Open.** That undoes a part of the fix of [waits-3](waits-3-drain-early-in-a-crash-loop.md): a loop under new names is recognized only
 when one of its sessions has missed a renewal, after 6 s, as in 3a6293b. A second loop under one name within the five minutes can take as
 long. Workers that share one name, and outnumber its crashes, have no share for the first 6 s of a backoff.
 
 **Test.** `TestRestartsAfterStaggeredCrashesLimitTheShareOfANewWorker`. Its case "one name with drains", and the case with new names of
 `TestDrainEarlyInACrashLoopGivesNoShardToADeadSession`, are expected failures.
 
-**Later.** [Backoffs](failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.
+**Later.** [Backoffs](../decisions/failure-backoff.md) replaced these rules and fixed what was open. The expected failures are now ordinary tests.

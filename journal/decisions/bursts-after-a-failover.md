@@ -37,4 +37,4 @@ The figures "after" also include a jitter of the keepalives. It was removed, bec
 
 **Not tried.** Returning clients to a restarted primary, which would use four or five links instead of three.
 
-**Reverted.** The quick fall of the pacing [let the links fill again](bug-known-1-takeover-behind-a-packet-limit.md).
+**Reverted.** The quick fall of the pacing [let the links fill again](../bugs/known-1-takeover-behind-a-packet-limit.md).

@@ -1,11 +1,11 @@
 # A gateway reviews its parent
 
 **Problem.** In the [first version of the tree](gateway-tree.md), a gateway kept the first parent that answered, and left it only when that was silent or 30 ms late.
-On [separate machines](baseline-at-scale.md), one backup had five of ten gateways, one relay sent 75 MB/s, and gateways changed their parents thousands of times in a run.
+On [separate machines](../measurements/baseline-at-scale.md), one backup had five of ten gateways, one relay sent 75 MB/s, and gateways changed their parents thousands of times in a run.
 The one rule was too slow for a parent that is always 20 ms late, and too fast where every machine stalls for 30 ms.
 
 **Decision.** A failure still moves a child at once, but its timeouts grow while all candidates are slow. Every other change waits for a *review*, which
-each gateway runs about twice a second. [Architecture](../docs/architecture.md#the-tree) has the rules.
+each gateway runs about twice a second. [Architecture](../../docs/design/architecture.md#the-tree) has the rules.
 
 ## Balance
 

@@ -48,7 +48,7 @@ These changes are for reliability:
   to a replica with the long timeout.
 - `-toolexec=nice` lowers the priority of every compiler and linker, also of those that a test starts. It does not change the keys of the build cache.
 - The file system is synced before each stage of real time, because the first stage writes gigabytes to the build cache.
-- A failed step stops no other, and every test's output and duration are kept. [Six earlier failures](failures-seen-once.md) had left no output.
+- A failed step stops no other, and every test's output and duration are kept. [Six earlier failures](../bugs/failures-seen-once.md) had left no output.
 
 ## Rejected
 

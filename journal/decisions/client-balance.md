@@ -1,6 +1,6 @@
 # Balancing the clients
 
-**Problem.** On [separate machines](tree-at-scale.md#what-stands-in-the-way), one of five voters had 39% and 62% of the requests in two runs with kills. With gateways, shedding sent 17-22% of the
+**Problem.** On [separate machines](../measurements/tree-at-scale.md#what-stands-in-the-way), one of five voters had 39% and 62% of the requests in two runs with kills. With gateways, shedding sent 17-22% of the
 operations to another zone.
 
 **Cause.** Two voters should take turns as the primary, while three keep the clients. The logs of seven runs on five voters show that a voter with clients still won up to three of 20 elections. In the simulator that

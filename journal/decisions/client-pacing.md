@@ -1,6 +1,6 @@
 # Pacing clients on a congested link
 
-**Problem.** On [1,000 machines](thousand-machines.md) the cell lost nearly every session. Its samples show that each replica's
+**Problem.** On [1,000 machines](../measurements/thousand-machines.md) the cell lost nearly every session. Its samples show that each replica's
 tunnel carried 15,000-19,000 packets a second and dropped the rest. Without faults a backup sent 9,000-14,000. In the collapse
 it tried to send 30,000, while almost no request completed. The limit was in packets: the links carried under 12 MB/s.
 

@@ -1,10 +1,10 @@
 # A slow member sheds clients
 
-**Problem.** On [separate machines](baseline-at-scale.md), the tail belonged to one or two members. A backup that lost 1.5 cores to steal gave its clients a p99 of
+**Problem.** On [separate machines](../measurements/baseline-at-scale.md), the tail belonged to one or two members. A backup that lost 1.5 cores to steal gave its clients a p99 of
 2,376 ms, while another backup had 177 ms and two voters were idle. Its clients stayed, because it answered every probe and never lagged by 400 ms.
 
 **Decision.** Each member under load measures its own delay, compares it with the median of the cell, and asks a fraction of its clients to use their standby
-connections. [Architecture](../docs/architecture.md#slow-members) has the rules.
+connections. [Architecture](../../docs/design/architecture.md#slow-members) has the rules.
 
 ## Choices
 

@@ -50,7 +50,7 @@ These descriptions had become false:
 
 ## Considered and kept
 
-- **A flat `internal/`.** The import graph has no cycle, and `docs/architecture.md` links the packages in request order.
+- **A flat `internal/`.** The import graph has no cycle, and `docs/design/architecture.md` links the packages in request order.
   Grouping would change most import paths and remove no dependency.
 - **Three test cells.** `celltest` runs processes that can be killed, `servertest` runs in one process for the race detector
   and disk faults, and `clienttest` runs on virtual time without consensus. `servertest` already uses the drill's proxy.

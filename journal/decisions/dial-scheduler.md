@@ -1,7 +1,7 @@
 # One dial scheduler, three sockets and zones
 
 **Problem.** With 100,000 workers on separate machines, the clients of a slow member opened further connections and kept them. The gateways reached their limit of 18,000, the clients went to
-the voters, and the cell [collapsed](baseline-at-scale.md#the-large-fleet). The Go client started dials from four places: the schedule, the placement on gateway-only members, the survey of the cell,
+the voters, and the cell [collapsed](../measurements/baseline-at-scale.md#the-large-fleet). The Go client started dials from four places: the schedule, the placement on gateway-only members, the survey of the cell,
 and the driver's hedges behind a load balancer. Only the first had a budget. No client knew about zones.
 
 **Choice.** One function, `maybeDial`, starts every dial except those of the survey, and all obey one limit of three sockets. The pool has one of three needs: service, a standby, or a better member.
@@ -88,7 +88,7 @@ On separate machines, 100,000 workers on 24 gateways started in 9.5 s, and were 
 The Python client has one request on each connection, so it has no limit of three. It shares the order of members and the reaction to shedding. A connection whose request has timed out now waits for its response,
 and a member that holds a renewal gets no further dial for renewals.
 
-That removed the cause that [ledger-1](bug-ledger-1-python-dials-with-little-cpu.md) names, but not its effect. In a process that was stopped 94% of the time, through a pause of the cell after which one of three voters stayed paused:
+That removed the cause that [ledger-1](../bugs/ledger-1-python-dials-with-little-cpu.md) names, but not its effect. In a process that was stopped 94% of the time, through a pause of the cell after which one of three voters stayed paused:
 
 | Sessions | Expired before | Expired now |
 |---|---|---|

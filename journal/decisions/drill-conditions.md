@@ -4,7 +4,7 @@
 
 The cell collapsed on many machines, but not on one, and a script could not express what differed: links with a limit, members with little CPU,
 and distance between zones. The conditions had to act on real processes, work alike on one machine and on many, and leave nothing behind after
-`kill -9`. [drill-collapses](drill-collapses.md) has the results that they gave.
+`kill -9`. [drill-collapses](../measurements/drill-collapses.md) has the results that they gave.
 
 ## Links
 

@@ -3,7 +3,7 @@
 **Problem.** The cell chose among a bad worker, a bad shard and an outage of all shards. It used two suspects for each shard, a sample of 64 shards,
 the time at which a worker had probably recovered, and counts of restarts. Those rules had about thirty bugs and ten known issues, and each recent fix traded one case for another.
 
-**Decision.** A failure starts a backoff, and nothing is classified. [The manual](../docs/shards.md#failures) has the rules. Three of them do most of the work:
+**Decision.** A failure starts a backoff, and nothing is classified. [The manual](../../docs/guides/shards.md#failures) has the rules. Three of them do most of the work:
 
 - A failed shard stays with its owner, which retries it, and its move is prepared like any other. A repaired shard is thus served at once, and a move on an outdated report interrupts nothing.
 - A failing worker has a *window*: it takes as many failed shards as it has shards without a failure. An outage closes every window, so it needs no detection.

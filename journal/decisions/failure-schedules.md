@@ -1,7 +1,7 @@
 # Random schedules of faults compare failure policies
 
 **Problem.** The rules that blame a worker or a shard have had about thirty bugs, and each recent fix traded one case for another. The schedules that
-[showed this](bug-handovers-2-resize-after-an-outage.md) were never committed, so no other policy could be compared with them.
+[showed this](../bugs/handovers-2-resize-after-an-outage.md) were never committed, so no other policy could be compared with them.
 
 **Decision.** `internal/core/planner/schedule_test.go` draws a schedule from a seed, without knowledge of the policy. A schedule has 2 to 12 workers, 2 to 60
 shards and one to four faults or changes, and lasts 8 minutes. Its workers load for 0 to 3 s, and report a failure after 0 to 25 s and then every 30 s.

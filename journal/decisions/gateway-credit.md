@@ -5,7 +5,7 @@ could not run it. Each overload had its own mechanism: seven quotas, four thresh
 memory, a cache of large reads, response batches and pauses after rejections. One client that read a 256 KiB file from 100 goroutines got
 about 100 reads a second, against 1,790 from 16.
 
-**Design.** `core/gateway` is part of the node, and `server/frontend` has the sockets. [Architecture](../docs/architecture.md#flow-control)
+**Design.** `core/gateway` is part of the node, and `server/frontend` has the sockets. [Architecture](../../docs/design/architecture.md#flow-control)
 describes the result. Options without figures were reasoned and not built. All figures are single runs on a machine with a load average of 50 to 75,
 so they are memory and counts.
 

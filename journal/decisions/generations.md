@@ -12,7 +12,7 @@ the old cell continued its own counters and stayed lower, so only a reboot showe
 | Option | Result |
 |---|---|
 | Announce the replacement to the old voters | Does nothing while they are cut off, which is when both cells grant locks |
-| A cold start adds a constant instead of using the clock | Two cold starts from one disk then repeat sequencers ([consensus-6](bug-consensus-6-cold-start-repeats-sequencers.md)) |
+| A cold start adds a constant instead of using the clock | Two cold starts from one disk then repeat sequencers ([consensus-6](../bugs/consensus-6-cold-start-repeats-sequencers.md)) |
 | A generation beside the offset of state format 5 | `--after-generation` would not carry a high floor, and the header, the continuity record and the peer status would each need a second number |
 | **The generation is that offset, in units of 2⁴⁵** | One number orders restores and floors. No stored format changes: an offset of 2⁵² reads as generation 128. Chosen |
 | A generation from the clock, so that blind restores are ordered too | Two restores a minute apart would need 407 days between their counters. 2⁵³ would last for 200 minutes |
@@ -29,7 +29,7 @@ through its continuity records in 200 nights.
 **What it costs.** The clock alone used to order any two cells with default floors, as long as the earlier one stayed down. Now a cell that
 sees no evidence can start lower than an earlier one: a restore of a file that is two generations old, or an empty cell after any restore.
 Emptied data directories therefore inherit the generation of their continuity records. On new machines the inputs equal those of a
-first restore, so no rule can tell the cases apart. [reboots-1](bug-reboots-1-offset-depends-on-the-state.md) thus remains and covers these
+first restore, so no rule can tell the cases apart. [reboots-1](../bugs/reboots-1-offset-depends-on-the-state.md) thus remains and covers these
 cases too. Its remedy is now one recorded number, instead of the highest sequencer in use.
 
 **Tests.** `test/failure/recovery/generation_test.go` covers each source of evidence, the limit and `--copy`. `test/compatibility` restores

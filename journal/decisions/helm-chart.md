@@ -8,7 +8,7 @@ nothing set `GOMEMLIMIT`, the gateways were not scraped, and the advertised name
 
 | Option | Outcome |
 |---|---|
-| One StatefulSet | Its pods mount the same Secret; see the [earlier attempt](bug-known-21-keys-insecure-and-audit.md) |
+| One StatefulSet | Its pods mount the same Secret; see the [earlier attempt](../bugs/known-21-keys-insecure-and-audit.md) |
 | A ReplicaSet for each voter | Not built. It could keep the old host names and claims, but it starts a replacement while the old pod may still run |
 | A StatefulSet for each voter, with `RollingUpdate` | One `helm upgrade` replaces all five pods at once |
 | **The same with `OnDelete`, and a script that evicts** | Chosen. The disruption budget covers a rollout and a drain together, so the two cannot each take a voter |

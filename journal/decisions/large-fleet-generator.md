@@ -77,7 +77,7 @@ multiply the heap of the 150,000 operations that a process holds during a collap
 
 ## On many machines
 
-On the machines of [the baseline runs](baseline-at-scale.md), whose kernels also run a tunnel, ten 8-core generators sent 205,000 operations a second with 22.5 cores,
+On the machines of [the baseline runs](../measurements/baseline-at-scale.md), whose kernels also run a tunnel, ten 8-core generators sent 205,000 operations a second with 22.5 cores,
 or 110 µs each. Sixteen ran 75,000 workers at 77,000 operations a second with 22.3 cores, and 100,000 at 101,000 with 21.5.
 
 The limit there is the link, not the CPU. With 6,250 workers on each machine, one to three of the sixteen dropped up to 35,000 packets a second when the load began.

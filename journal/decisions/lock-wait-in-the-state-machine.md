@@ -2,7 +2,7 @@
 
 **Problem.** An acquire with `wait_ms` was a transaction that the HTTP handler ran: acquire, wait, withdraw and abort, under IDs derived from the key, on
 several replicas at once. Two faults remained. If the replica died, nothing ended the waiter, which took the lock long after its client's timeout. And an acquire
-without a key that a partition had delayed took a free lock after its repeat ([history-1](bug-history-1-late-withdrawal.md)).
+without a key that a partition had delayed took a free lock after its repeat ([history-1](../bugs/history-1-late-withdrawal.md)).
 
 **Design (format 6).**
 

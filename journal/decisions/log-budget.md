@@ -5,7 +5,7 @@ Nothing related those bytes to the rate of replication, and a renewal waited beh
 on links of 100 Mbit/s stopped small writes for 44 s, and all six locks were lost. A tree of gateways did worse: its queues between members overflowed.
 
 **Decision.** The primary admits writes to the log within one budget, from three queues, and divides the gateways' credit from that budget.
-[Architecture](../docs/architecture.md#the-budget-of-the-log) has the rules.
+[Architecture](../../docs/design/architecture.md#the-budget-of-the-log) has the rules.
 
 ## Why the budget is spent at the primary
 

@@ -1,7 +1,7 @@
 # A mass takeover on the gateways
 
 **Problem.** In `zone-loss` on separate machines, 327,000 shards and 83,000 sessions moved beside 70,000 requests a second. The p99 was 6,738 ms, and 44,085 takeovers
-were later than P5 allows ([tree-at-scale](tree-at-scale.md)). Each 4-core gateway had 1.5 idle cores before the loss, and spent 0.8 more in user code for 16 s, or about 40 µs for each shard.
+were later than P5 allows ([tree-at-scale](../measurements/tree-at-scale.md)). Each 4-core gateway had 1.5 idle cores before the loss, and spent 0.8 more in user code for 16 s, or about 40 µs for each shard.
 Once the appliers were behind, the gateways shed clients, whose watches resumed elsewhere, and the primary withdrew the credit.
 
 **Method.** A *replay* applies a recorded log to a data directory and passes its events to a gateway's watch history. The log has 1,000,000 shards on 50,000 workers, of which a third crash with

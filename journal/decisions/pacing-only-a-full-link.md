@@ -1,6 +1,6 @@
 # Pacing only a full link
 
-**Problem.** On [separate machines](baseline-at-scale.md), the slowest 1% of the requests spent 1.2-3.1 s in the clients' pacing, although
+**Problem.** On [separate machines](../measurements/baseline-at-scale.md), the slowest 1% of the requests spent 1.2-3.1 s in the clients' pacing, although
 most links dropped nothing. Three lossy generators of sixteen gave all others the same p99 of 2.4 s.
 
 **Causes.**

@@ -1,7 +1,7 @@
 # Promise check after the file store
 
 Since 1753e31 the file store, inline tasks on the node loop, the lease extension, HTTP/2, discovery, quotas and prepared
-shard moves are new. This independent check of P1-P8 in [guarantees.md](../docs/guarantees.md) ran on c83e2f9.
+shard moves are new. This independent check of P1-P8 in [guarantees.md](../../docs/reference/guarantees.md) ran on c83e2f9.
 Each run was made once, eight at a time on one 32-core machine.
 
 ## Drills

@@ -36,4 +36,4 @@ Some tolerance remains: `celltest.CompleteChange`, the repetition of a transfer 
 | Closing a session with 1 KiB paths takes 13 s, formerly 7 s | The guess was a lost wake-up for the next slice of work, but that timer had only moved |
 | The worst call beside readers of a large lock takes 73-142 ms, formerly 23-36 | The figures come from separate series, not from alternating runs. They were not measured again |
 
-After the later changes to client pacing, seed 3 of `TestFlowControl/paused` exceeds the 14 s takeover bound. That was traced later, as [known-1](bug-known-1-takeover-behind-a-packet-limit.md).
+After the later changes to client pacing, seed 3 of `TestFlowControl/paused` exceeds the 14 s takeover bound. That was traced later, as [known-1](../bugs/known-1-takeover-behind-a-packet-limit.md).

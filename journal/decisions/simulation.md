@@ -126,7 +126,7 @@ server does, and no check has changed. `TestPeriodicScrubOfThePrimaryResumesARep
 ## Not changed
 
 - **The rollback limit** could be narrowed by making a cold-start candidate wait for the vote of every elector instead of a
-  majority. That closes the third case in `docs/guarantees.md`, but one elector that cannot vote would then block every
+  majority. That closes the third case in `docs/reference/guarantees.md`, but one elector that cannot vote would then block every
   attempt, or delay each by a timeout. Not built.
 - **A diverged primary's snapshot** spreads the divergence. Withholding snapshots until a majority agrees would leave a cell
   of three with one diverged and one empty replica stuck, since nothing can tell which of the two states is right.

@@ -9,7 +9,7 @@ a successor therefore apply unchanged.
 
 ## The promotion
 
-The [command](../internal/cli/promotion) keeps no state. Each round reads the status of all members and takes the next step, and each step is durable
+The [command](../../internal/cli/promotion) keeps no state. Each round reads the status of all members and takes the next step, and each step is durable
 in the member, so any crash is repaired by running the command again.
 
 | Step | Effect | Why |

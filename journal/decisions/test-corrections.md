@@ -70,7 +70,7 @@ An independent review found the old check wrong and the new one as strict.
 An independent review found these as strict as before: `8db7e69` (a deadlock in the test file system), `add613a` (bits
 flipped during Pebble's first reads), `20825e6` (a data race) and `0a78116` (SIGTERM before the child's trap).
 
-The watch example of `docs/http-api.md` now shows only its first six lines. On a slow machine the periodic
+The watch example of `docs/reference/http-api.md` now shows only its first six lines. On a slow machine the periodic
 `id` of an idle stream arrived within its 3 s, and the transcript did not match. The review found that this dropped a
 check, that no extra event follows a replay, so `TestWatchResumesAfterWholeRevisions` now makes it.
 

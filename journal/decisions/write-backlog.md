@@ -22,7 +22,7 @@ The drills had `duration=4000`, and twelve cores of a machine with a load averag
 
 Two later runs had `duration=5000`, a calmer machine and a generator lag below 5 ms. The p99 is that of the bystanders.
 
-| Resource | Throughput: peak; overload | p99 before; during; 2 s after (ms) | Copies | Elections | `65b3af6` [kept](drill-collapses.md#the-drills-of-scale) |
+| Resource | Throughput: peak; overload | p99 before; during; 2 s after (ms) | Copies | Elections | `65b3af6` [kept](../measurements/drill-collapses.md#the-drills-of-scale) |
 |---|---|---|---|---|---|
 | `link` | 3,640; 3,547 | 5.3; 305; 5.7 | 137 | 1 | 63% |
 | `cpu` | 10,370; **6,014** | 37; 1,936; 25 | 21,500 | 0 | 59% |

@@ -33,7 +33,7 @@ and 6.2-10.4 ms at ten times the rates, except for the paced tree. Compare only 
 | Name | Servers | Drill and client |
 |---|---|---|
 | `65b3af6` | That release | `7bcfaa2f` with the heap ballast. Its client has the logic of `65b3af6`, and samples its timing |
-| Timed | `7bcfaa2f`: the request path of `65b3af6`, which also reports the [parts of a request](../docs/time-analysis.md) | The same |
+| Timed | `7bcfaa2f`: the request path of `65b3af6`, which also reports the [parts of a request](../../docs/reference/time-analysis.md) | The same |
 | Tree | `1b6dc8be`: the first version whose gateways subscribe to the log | Its own |
 | Paced tree | `7abc1a8c`: with the new client pacing and log budget | Its own |
 
@@ -188,4 +188,4 @@ It collapsed again, in the first second: 52,000 operations were in flight, and t
 - The set-up left 17,500 connections on each gateway, where 12,000 are needed, so they were at their limit three seconds later.
 
 The generators' links also dropped packets in the first four seconds, but the backlog kept growing by 140,000 operations a second after that had ended. The earlier failure to start 60,000 workers on *one* machine
-has a [cause in the generator](large-fleet-generator.md#what-would-have-stopped-the-large-fleet): its dials took 2 ms each. We did not repeat that run.
+has a [cause in the generator](../decisions/large-fleet-generator.md#what-would-have-stopped-the-large-fleet): its dials took 2 ms each. We did not repeat that run.

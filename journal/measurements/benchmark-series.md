@@ -3,7 +3,7 @@
 **Problem.** The comparison ran twice on different machines, at `3c9dff7` and then at `2a418a5`. The manual printed both, so
 most quantities had two figures.
 
-**Decision.** The [manual](../docs/performance.md) keeps the later figure, even where it is worse. It uses the earlier series
+**Decision.** The [manual](../../docs/performance.md) keeps the later figure, even where it is worse. It uses the earlier series
 where only that ran a stable peer. The other figures are below, by the same method: the p99 of the worst
 class in milliseconds, with the median of three runs in bold. `bench/results` has the runs of the comparison.
 
@@ -30,7 +30,7 @@ class in milliseconds, with the median of three runs in bold. `bench/results` ha
 | lockcell | Silent | 221, **244**, 313 |
 | lockcell | Partitioned | 141, **143**, 170 |
 | lockcell | Paused | 145, **225**, 573 |
-| lockcell with 10,000,000 files, as in [Sizing](../docs/sizing.md) | Killed | 61, **78**, 124 |
+| lockcell with 10,000,000 files, as in [Sizing](../../docs/operations/sizing.md) | Killed | 61, **78**, 124 |
 
 Without faults the cell used 5.3-5.8 cores and the echo server 1.7-1.9. Replicas peaked at 665-744 MB.
 

@@ -95,5 +95,5 @@ tighter than the 20 and 30 s that `zone-loss` expects.
 | Case | Reason |
 |---|---|
 | Four to ten times the rates | Three times the rates saturated the 12 cores, so a higher load would measure only that |
-| 60,000 workers | It needs no condition, only the whole machine. [large-fleet-generator](large-fleet-generator.md) covers it |
+| 60,000 workers | It needs no condition, only the whole machine. [large-fleet-generator](../decisions/large-fleet-generator.md) covers it |
 | A million shards beside 20 routers; 250,000 watches; a cold page cache | They were measured on one machine already, with separate programs. The drill has no task for routers or for many watches, and no step that empties the page cache |

@@ -1,9 +1,9 @@
 # Four and ten times the rates on separate machines
 
-[Performance](../docs/performance.md#beside-release-1753e31) has the runs of `17a4956`. Both headline loads miss their 100 ms, for different reasons.
+[Performance](../../docs/performance.md#beside-release-1753e31) has the runs of `17a4956`. Both headline loads miss their 100 ms, for different reasons.
 
 **Four times the rates.** Under kills, two replicas alternate as the primary and serve nobody. The other three machines are saturated,
-also between the kills: [one-loop-one-timer](one-loop-one-timer.md) has their profile. Two earlier commits had 211 and 294 ms on the same machines, once
+also between the kills: [one-loop-one-timer](../decisions/one-loop-one-timer.md) has their profile. Two earlier commits had 211 and 294 ms on the same machines, once
 each, against 310-396 ms. The generators' lag also rose meanwhile, so we do not know whether the client's new pacing or the hosts made the difference.
 
 **Ten times the rates, with ten gateway-only members: the run failed.** It had eight kills, and ten 8-core generators, which lagged by 30 ms at p99.

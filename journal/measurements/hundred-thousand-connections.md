@@ -39,7 +39,7 @@ stays open for 30 s. These were measured only together.
 | Client | Passed | Failed | Refused connections in the passing runs |
 |---|---|---|---|
 | With that change | 3 | 0 | 0 |
-| Also with the bounds on [pacing](client-pacing.md) and the correction below | 14 | 1, before its kill | 0 |
+| Also with the bounds on [pacing](../decisions/client-pacing.md) and the correction below | 14 | 1, before its kill | 0 |
 
 After each of the 17 kills, every client had two connections and had completed its requests within 6-19 s. Four of those runs
 waited 400-940 CPU seconds for a busy host. Without the change, four of nine kills had filled every member.

@@ -38,7 +38,7 @@ Each cell is *writes a second; p99 in ms*, from one run. A second row is a secon
 
 No run lost a session, put one in jeopardy or failed an operation. An earlier run of `65b3af6` on links, with steps of 6 s and a generator that other tests starved, lost 775 sessions.
 
-- **With the same clients at every rate, the CPU's curve is flat** above its capacity, which the last step exceeds only 1.7 times. The [loss in `overload`](write-backlog.md#where-the-cpu-went) comes with its further clients.
+- **With the same clients at every rate, the CPU's curve is flat** above its capacity, which the last step exceeds only 1.7 times. The [loss in `overload`](../decisions/write-backlog.md#where-the-cpu-went) comes with its further clients.
 - **A limited disk is no faster than in `65b3af6`, and often slower.** The file history now also stores each replaced content. One flush or one new log segment takes such a disk for seconds, so a step depends on whether it contains one.
 - **The primary role moved once in three of the four runs on links and packets.** In the two that we examined, the load was just at the capacity. The primary's link was then full while its queue still drained at times, so another voter looked faster.
   `65b3af6` never moves the role for speed. It had one election in its CPU run.

@@ -26,7 +26,7 @@ A link that carries less than twice the load thus survives only stalls of about 
 | Change | Effect by itself |
 |---|---|
 | The next poll waits, for up to 8 ms, while a read index is later than the fastest one | In the second after a kill behind a limit of 12,500, the frames to peers fell from 1,900-2,300 to 1,200-1,600 a second. In the simulator, with links of 15,000 that stall, the p99 was 318-621 ms against 499-802. With a bound of 5 ms it was 456-932. The simulator's figures are from a version that waited for every read index |
-| `TCP_QUICKACK=0` after each write | See [pacing-only-a-full-link](pacing-only-a-full-link.md) |
+| `TCP_QUICKACK=0` after each write | See [pacing-only-a-full-link](../decisions/pacing-only-a-full-link.md) |
 
 The comparison with the fastest index keeps a distant member at its normal interval. Rarer polls also look like a lighter load, which would end the pacing of polls, so that load is measured over three
 times as long while an index is late. Doing so always kept a nearly idle primary polling: its CPU rose by two thirds, and `pause with little CPU` lost sessions in 3 of 24 seeds.
@@ -51,7 +51,7 @@ With early hedges, 2 of 48 seeds failed.
 
 The change does not rescue a link that carries 1.2 times its load. These runs had the reference load, six kills and a limit of 12,500 packets a second:
 
-| p99 | Before | With this change, the rules for [write backlogs](write-backlog.md), early hedges and evenly spread clients |
+| p99 | Before | With this change, the rules for [write backlogs](../decisions/write-backlog.md), early hedges and evenly spread clients |
 |---|---|---|
 | Simulated at 11,000 packets a second, four seeds | 2.1-2.8 s | 1.2-1.4 s |
 | Real, behind `tbf`; the generator's lag was 99 and 110 ms | 2,222 ms | 2,193 ms |

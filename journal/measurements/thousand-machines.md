@@ -17,8 +17,8 @@ interfaces dropped hundreds of thousands of outgoing packets (783,000 beside 2.1
 21-26 on 4 cores. In one sample the virtual machine's own processes, the tunnel among them, used 2 cores and lockcell 0.85.
 One gateway reached its 128 MiB limit of requests in flight.
 
-**Cause.** Late replies multiplied the packets on links that consensus shares. The [lanes](overload.md) order requests inside a
-process, and cannot protect peer traffic from packet loss below it. [Client pacing](client-pacing.md) has the reproduction on one
+**Cause.** Late replies multiplied the packets on links that consensus shares. The [lanes](../decisions/overload.md) order requests inside a
+process, and cannot protect peer traffic from packet loss below it. [Client pacing](../decisions/client-pacing.md) has the reproduction on one
 machine and the fix.
 
 ## With pacing

@@ -171,7 +171,7 @@ Full-size `majority-loss` passed twice on one 32-core machine at `95064020`, wit
 
 ## With early hedges and file history
 
-These runs used five more groups of machines. [Early hedges](early-hedges.md) and [the paced flush](paced-flush.md) list the short ones.
+These runs used five more groups of machines. [Early hedges](../decisions/early-hedges.md) and [the paced flush](../decisions/paced-flush.md) list the short ones.
 In two runs at one gateway's share of ten times the rates, a minute apart on the first group, the floor had a median of 19 and 21 ms and a p99 of 47 and 203. Its primary lost 0.9 cores in the second.
 We did not run the floor on the later groups, and `65b3af6` only on the last.
 
@@ -238,6 +238,6 @@ They had a p99 of 44, 52 and 395 ms, and the worst one lagged by 272 ms itself.
 | Ten times | A gateway's machine is 70% busy or stolen, and half of its work is the tunnel's. No single stage is the limit, so each burst of steal delays all of them | The slowest 1% wait 31-65 ms in each of four stages. A priority for the applier, a paced flush and batches in the client each only moved that wait. The p99 was 90 in a minute with 0.07 cores of steal |
 | Ten times | The file history writes each replaced content a second time | The state machine and its store need 15-19% more CPU than without it |
 | Large fleet | A request crosses six links, and each handoff waits for a core that the host may have taken. The kill itself hardly counts | The median is 20-32 ms, of which the read index is half, and a hedge leaves at twice that. The p99 is 103-153 just after a kill and 110-128 before the next. A tree without relays gained nothing |
-| A million shards | Every gateway applies every takeover, and promise P5 leaves no time to pace them | [Mass takeover](mass-takeover.md) |
+| A million shards | Every gateway applies every takeover, and promise P5 leaves no time to pace them | [Mass takeover](../decisions/mass-takeover.md) |
 | Three regions | Only two voters are near the clients, and one of them is the primary or has just been killed | One voter had 83% of the requests |
 | Four times | Three voters carry all clients, because the other two take turns as the primary | Each had 24,000-31,000 requests a second and under one idle core. Four serving voters were worse in the simulator |

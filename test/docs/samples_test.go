@@ -53,7 +53,7 @@ func TestReadmeTranscript(t *testing.T) {
 func TestHistoryTranscript(t *testing.T) {
 	celltest.FindProgram(t, "curl")
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, repositoryRoot+"/docs/history.md", celltest.Start(t, celltest.Options{}))
+	doctest.RunTranscripts(t, repositoryRoot+"/docs/guides/history.md", celltest.Start(t, celltest.Options{}))
 }
 
 func TestReadmeSampleOwnsShards(t *testing.T) {
@@ -72,5 +72,6 @@ func TestGoClientSamplesPrintDocumentedOutput(t *testing.T) {
 	} {
 		require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
 	}
-	doctest.RunGoSamples(t, repositoryRoot+"/docs/go-client.md", fmt.Sprintf(programFormat, imports), directory, cell)
+	doctest.RunGoSamples(t, repositoryRoot+"/docs/guides/go-client.md", fmt.Sprintf(programFormat, imports),
+		directory, cell)
 }

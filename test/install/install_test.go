@@ -40,6 +40,8 @@ func TestBinaryFromReleaseArchivePassesDrill(t *testing.T) {
 	require.FileExists(t, filepath.Join(directory, "LICENSE"))
 	require.FileExists(t, filepath.Join(directory, "licenses/go.etcd.io/raft/v3/LICENSE"))
 	require.Empty(t, runShell(t, directory, "find licenses -empty"), "every dependency must have a license")
+	require.NoDirExists(t, filepath.Join(directory, "journal"))
+	runShell(t, directory, "go test ./test/docs -run TestRelativeLinksResolve")
 	require.NoError(t, os.RemoveAll(directory))
 	require.Contains(t, runShell(t, t.TempDir(), `"$GOBIN/lockcell" --version`), "v1.2.3-test")
 	requirePassingDrill(t, t.TempDir(), installedDrillCommand)

@@ -72,7 +72,7 @@ func TestJavaUnitTests(t *testing.T) {
 func TestJavaGuideSamplesRunOutsideTheCheckout(t *testing.T) {
 	cell, classPath := startCellForJava(t, false)
 	directory := t.TempDir()
-	source := fmt.Sprintf(sampleFormat, doctest.ReadCodeBlocks(t, "../../docs/java-client.md", "java"))
+	source := fmt.Sprintf(sampleFormat, doctest.ReadCodeBlocks(t, "../../docs/guides/java-client.md", "java"))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "Samples.java"), []byte(source), 0o600))
 	builtJar, dependencies, _ := strings.Cut(classPath, ":")
 	require.NoError(t, exec.CommandContext(t.Context(), "cp", builtJar, filepath.Join(directory, "client.jar")).Run())

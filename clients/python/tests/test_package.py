@@ -21,7 +21,7 @@ def test_documented_samples_run_with_the_installed_package(
     assert (installed / "lockcell/py.typed").exists()
 
     samples = re.findall(
-        r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL
+        r"```python\n(.*?)```", (REPOSITORY / "docs/guides/python-client.md").read_text(), re.DOTALL
     )
     asyncio_samples = [sample for sample in samples if "lockcell.aio" in sample]
     threaded_samples = [sample for sample in samples if sample not in asyncio_samples]

@@ -1,4 +1,4 @@
-# docs/kubernetes.md describes the installation.
+# docs/operations/kubernetes.md describes the installation.
 
 # Build it from deploy/Dockerfile.
 image: lockcell:local
@@ -16,7 +16,7 @@ clientCAConfigMap: ""
 # Further flags of "lockcell serve" for all members, such as {LOCKCELL_LOG_LEVEL: debug}.
 env:
   LOCKCELL_LOG_FORMAT: json
-# The securityContext.sysctls of all members. See "Network" in docs/sizing.md.
+# The securityContext.sysctls of all members. See "Network" in docs/operations/sizing.md.
 sysctls: []
 
 # The voters of another release, as NAME=HOST:7601,... If it is set, the voters of this release are standby members of

@@ -9,7 +9,7 @@ import (
 )
 
 // readSystemClock does not use unix.ClockGettime, which announces a blocking call to the Go runtime and so wakes its
-// monitor thread; see journal/large-fleet-generator.md.
+// monitor thread; see journal/decisions/large-fleet-generator.md.
 func readSystemClock() time.Duration {
 	var reading unix.Timespec
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0)

@@ -5,7 +5,7 @@
 // goroutine of its own, so that a loaded process uses several cores. If an inline task stalls, for example on a disk,
 // it keeps the goroutine and another one continues the loop.
 //
-// See journal/one-loop-one-timer.md.
+// See journal/decisions/one-loop-one-timer.md.
 package handoff
 
 import (

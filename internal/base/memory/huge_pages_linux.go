@@ -13,7 +13,8 @@ const (
 )
 
 // RequestHugePages lets the heap use transparent huge pages where the kernel grants them only on request. In a virtual
-// machine they halve the cost of a cache miss, but a page fault can take milliseconds: see journal/log-cost.md.
+// machine they halve the cost of a cache miss, but a page fault can take milliseconds: see
+// journal/decisions/log-cost.md.
 //
 // The runtime has no such option. It keeps the addresses of a freed allocation mapped and prefers them to new ones, so
 // the advice for one large allocation outlasts it. That allocation is never touched, and uses no memory.

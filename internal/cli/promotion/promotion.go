@@ -1,6 +1,6 @@
 // Package promotion drives the standby members of a cell through the steps that make them its successor. It keeps no
 // state of its own: each round reads the status of all members and takes the next step, so a run can end anywhere and
-// be repeated. See journal/standby-members.md.
+// be repeated. See journal/decisions/standby-members.md.
 package promotion
 
 import (

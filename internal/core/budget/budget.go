@@ -1,5 +1,6 @@
 // Package budget bounds the bytes in a pipeline to what that completes within a target latency, so that an overload
-// waits in front of the pipeline, where urgent work can pass it. It reads no clock. See journal/log-budget.md.
+// waits in front of the pipeline, where urgent work can pass it. It reads no clock.
+// See journal/decisions/log-budget.md.
 package budget
 
 import (

@@ -63,7 +63,7 @@ func (n *Node) maybeSendLogSuffixes() {
 
 // sendSuffixToBetterCandidate is for the first candidate of an ordinary election. If a much better one only lacks the
 // failed primary's last entries, it sends them, like a delayed append of that primary, and returns true. The receiver
-// then wins, and this voter's clients need not leave it. See journal/client-balance.md.
+// then wins, and this voter's clients need not leave it. See journal/decisions/client-balance.md.
 func (n *Node) sendSuffixToBetterCandidate(electors electorate.Set) (hasSent bool) {
 	self := electors[0]
 	best := electors.SelectBestCandidate(self)

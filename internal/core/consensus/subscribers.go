@@ -12,7 +12,7 @@ import (
 
 // From state format 6 on, a gateway-only member is a subscriber. Its element of the membership stays, without a Raft
 // ID. That tells a process which was started without --role what to be, and keeps the operator's commands unchanged.
-// See journal/gateway-only-conversion.md.
+// See journal/decisions/gateway-only-conversion.md.
 
 const (
 	memberProbeInterval = 500 * time.Millisecond

@@ -2,7 +2,7 @@
 // passes them to the router, schedules reads within the memory for their responses, and serves the calls that stay
 // open: lock waits, watches and backups. It starts no goroutine, performs no I/O and reads no clock.
 //
-// See journal/gateway-credit.md.
+// See journal/decisions/gateway-credit.md.
 package gateway
 
 import (

@@ -33,7 +33,7 @@ const (
 
 // linkMonitor derives the send interval from TCP acknowledgements. Kernels send those, so neither a failover nor a busy
 // process delays them. The link counts as full only if most clients that have just sent a request are affected, because
-// a minority can have bad links of its own. See journal/pacing-only-a-full-link.md.
+// a minority can have bad links of its own. See journal/decisions/pacing-only-a-full-link.md.
 type linkMonitor struct {
 	sendInterval, periodEnd time.Duration
 	// The current sample has probeCount probes from periodCount periods.

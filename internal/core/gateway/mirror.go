@@ -36,7 +36,7 @@ func (g *Gateway) enqueueMirror(w *watchCall, eventRevision uint64) {
 }
 
 // getFirstMirrors returns the watches that one read serves. The next read needs a message to another replica, which waits
-// behind their packets. See journal/mirrors.md.
+// behind their packets. See journal/decisions/mirrors.md.
 func (g *Gateway) getFirstMirrors(key mirrorKey) []*watchCall {
 	watches := g.mirrorQueues[key]
 	return watches[:min(len(watches), maxStepsPerRound)]

@@ -9,7 +9,7 @@ import (
 
 // With enough connections, one principal can fill the budget of watches, lock waits or backups, and a fleet with one
 // certificate has to. Open reads need not end by themselves, so a principal that has fewer preempts those of the principal
-// that has most. See journal/bug-principal-limits-one-principal-takes-all-watches.md.
+// that has most. See journal/bugs/principal-limits-one-principal-takes-all-watches.md.
 
 // principalReads has the open reads of one principal that are charged to one budget.
 type principalReads struct {

@@ -14,7 +14,7 @@ import (
 // Started requests share the log, the applier and the socket loops in order of arrival, so a principal with many
 // connections could put thousands ahead of everybody else's. If the access rules admit several principals, each therefore
 // has a window for its started mutations and one for its started reads. Its other requests wait here, where they delay
-// nobody else, and its accounts take turns. See journal/principal-shares.md.
+// nobody else, and its accounts take turns. See journal/decisions/principal-shares.md.
 const (
 	mutationShareBytes = 256 * wire.RequestOverheadBytes
 	readShareBytes     = 512 * wire.RequestOverheadBytes

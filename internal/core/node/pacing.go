@@ -10,7 +10,7 @@ import (
 // A wake-up and a packet cost more than the request that they carry. Under load the driver therefore polls its clients
 // once per interval, and takes all that they have sent meanwhile. That is the only timer that a request waits for: a
 // peer's message and a completion start a round at once. Two conditions define load, and keep the delay away from the
-// clients whose throughput it would bound. See journal/one-loop-one-timer.md.
+// clients whose throughput it would bound. See journal/decisions/one-loop-one-timer.md.
 const (
 	// DefaultPollInterval is the default of Node.PollInterval.
 	DefaultPollInterval = 2 * time.Millisecond
@@ -87,7 +87,8 @@ func (n *Node) BeginPoll(now time.Duration) bool {
 }
 
 // getEarliestPollTime is later while a read index is late. A queue on a link or in a peer thus makes the frames between
-// the members fewer and larger, and the next poll shares the wake-up of the reply. See journal/packet-counts.md.
+// the members fewer and larger, and the next poll shares the wake-up of the reply.
+// See journal/measurements/packet-counts.md.
 func (n *Node) getEarliestPollTime(now time.Duration) time.Duration {
 	delay := n.PollInterval * 3 / 4
 	if n.router.IsReadIndexLate(now) {

@@ -7,7 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus/placement"
 )
 
-// A backup with more active clients than another refers the excess to it. See journal/client-balance.md.
+// A backup with more active clients than another refers the excess to it. See journal/decisions/client-balance.md.
 const (
 	referralPeriod = time.Second
 	// referralInterval lets the referred clients dial, and both voters count them, before the next referrals.

@@ -22,7 +22,8 @@ func (w *worker) getRenewalAge(now time.Duration) float64 {
 
 // prepareForMassCrash precedes prepareForCrashes if the shards of the overdue workers exceed one command. Each
 // receiver then takes consecutive shards, up to the share that it will have without the overdue workers. One packet
-// thus announces them, one write answers, and one or two packets later grant them. See journal/mass-takeover.md.
+// thus announces them, one write answers, and one or two packets later grant them.
+// See journal/decisions/mass-takeover.md.
 func (r *round) prepareForMassCrash() {
 	shareByWeight, isMassCrash := r.estimateSurvivorShare()
 	if !isMassCrash {

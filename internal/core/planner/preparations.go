@@ -76,7 +76,8 @@ type preparedShard struct {
 const minRevocationLimit = 1024
 
 // visitsPerRevocation raises that limit with the workers and the flagged shards, which a round visits. Otherwise a
-// backlog of prepared shards would slow the rounds, and thus increase itself. See journal/fleet-replacement.md.
+// backlog of prepared shards would slow the rounds, and thus increase itself.
+// See journal/decisions/fleet-replacement.md.
 const visitsPerRevocation = 8
 
 // revokePrepared proceeds by owner, so that one request can release all the shards of each.

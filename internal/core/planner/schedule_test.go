@@ -6,7 +6,7 @@ import (
 )
 
 // A schedule is a random history of faults. It does not depend on the failure policy, so two policies can run on the
-// same seeds. Changing how a schedule is drawn outdates the figures in journal/failure-schedules.md.
+// same seeds. Changing how a schedule is drawn outdates the figures in journal/decisions/failure-schedules.md.
 
 const (
 	// Faults begin within faultPeriod and last at most maxFaultDuration. A schedule ends recoveryPeriod after that.

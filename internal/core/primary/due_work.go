@@ -128,7 +128,7 @@ func (p *Proposer) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
 
 // GetBulkPause returns the time by which the primary delays each slice of due work and each command of the planner.
 // That is the mean lag of the appliers for which the clients wait, so the bulk work slows to their rate,
-// unless takeovers are late. See journal/mass-takeover.md.
+// unless takeovers are late. See journal/decisions/mass-takeover.md.
 func (p *Proposer) GetBulkPause() time.Duration {
 	if p.term == nil || defect.IsEnabled(defect.OmitBulkPause) {
 		return 0

@@ -19,7 +19,7 @@ const (
 
 // applyBacklogs finds the voter with the most large writes to apply. The budget returns when the fastest voter has
 // applied an entry, so large writes would otherwise queue in front of the small ones of every slower voter.
-// See journal/large-write-window.md.
+// See journal/decisions/large-write-window.md.
 type applyBacklogs struct {
 	// entries are the large ones of the last largeEntryRetention, in order. expiredIndex is that of the one before.
 	entries      []largeEntry

@@ -3,7 +3,7 @@
 // that median sheds clients until it is not, so nobody moves if most members are slow. The package performs no I/O and
 // reads no clock.
 //
-// See journal/client-shedding.md.
+// See journal/decisions/client-shedding.md.
 package shedding
 
 import (

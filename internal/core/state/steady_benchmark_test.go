@@ -315,7 +315,7 @@ func reportUsage(b *testing.B, run func()) {
 func BenchmarkSteadyState(b *testing.B) { runSteadyLoad(b, referenceFleet.applyFlags()) }
 
 // BenchmarkLargeFleet is BenchmarkSteadyState for 100,000 workers and 10,000,000 files, which take 10 GB of disk.
-// It shows whether one log is enough: see journal/one-log.md.
+// It shows whether one log is enough: see journal/decisions/one-log.md.
 func BenchmarkLargeFleet(b *testing.B) { runSteadyLoad(b, largeFleet.applyFlags()) }
 
 // evictFromPageCache takes a directory whose files are synced.

@@ -14,7 +14,7 @@ import (
 
 // A promotion first freezes its members. A frozen member takes no entry from the voters, but from the other members of
 // the promotion, until all have the state with the highest term and index. Each then restores that state in place.
-// Both steps are changes of the identity, so they survive a crash. See journal/standby-members.md.
+// Both steps are changes of the identity, so they survive a crash. See journal/decisions/standby-members.md.
 
 // sealConfirmationTime is how long a voter's report of the seal counts.
 const sealConfirmationTime = 500 * time.Millisecond

@@ -24,7 +24,7 @@ const (
 )
 
 // heapBallastBytes is an unused allocation that makes garbage collections rare. A collection delays every operation of
-// a process with one thread, and that delay counts as latency; see journal/large-fleet-generator.md.
+// a process with one thread, and that delay counts as latency; see journal/decisions/large-fleet-generator.md.
 const heapBallastBytes = 128 << 20
 
 // WorkerConfig is sent by an agent to its worker process.

@@ -5,7 +5,7 @@ import "time"
 // Part is an index of Breakdown. The values are part of the file format.
 type Part int
 
-// The parts, in the order in which a request meets them. docs/time-analysis.md defines each.
+// The parts, in the order in which a request meets them. docs/reference/time-analysis.md defines each.
 const (
 	PartClient Part = iota
 	PartPacing

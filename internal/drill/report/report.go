@@ -23,7 +23,7 @@ const (
 	VerdictUnchecked Verdict = "unchecked"
 )
 
-// Report is the content of report.json. docs/checker.md defines each field.
+// Report is the content of report.json. docs/reference/checker.md defines each field.
 type Report struct {
 	Passed       bool                `json:"passed"`
 	Checked      bool                `json:"checked"`

@@ -121,7 +121,7 @@ func TestJSONHasDocumentedFields(t *testing.T) {
 		"passed": false, "violations": []any{}, "failovers": 0.0, "elections": 0.0, "healthy_sessions_lost": 0.0, "reconnects": 0.0,
 		"zombie_requests": 0.0, "deduplicated_retries": 0.0, "clock_uncertainty_ms": 0.0, "timers_ms": map[string]any{},
 	})
-	documentation, err := os.ReadFile("../../../docs/checker.md")
+	documentation, err := os.ReadFile("../../../docs/reference/checker.md")
 	require.NoError(t, err)
 	for name := range document {
 		require.Contains(t, string(documentation), "`"+name+"`")

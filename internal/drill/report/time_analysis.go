@@ -9,7 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// TimeAnalysis says where the time of a run went. docs/time-analysis.md defines each field.
+// TimeAnalysis says where the time of a run went. docs/reference/time-analysis.md defines each field.
 type TimeAnalysis struct {
 	MeasuredPhase  MeasuredPhase     `json:"measured_phase"`
 	Saturation     SaturationSummary `json:"saturation"`

@@ -8,7 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// Usage holds the mean rates of a machine or a process. docs/time-analysis.md defines each field.
+// Usage holds the mean rates of a machine or a process. docs/reference/time-analysis.md defines each field.
 type Usage struct {
 	UserCores                float64 `json:"user_cores"`
 	KernelCores              float64 `json:"kernel_cores"`

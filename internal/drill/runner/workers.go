@@ -20,7 +20,7 @@ import (
 
 const (
 	// A machine gets one worker process for each preferredClientsPerProcess, up to one for each core.
-	// Processes with one thread need the least CPU; see journal/large-fleet-generator.md.
+	// Processes with one thread need the least CPU; see journal/decisions/large-fleet-generator.md.
 	preferredClientsPerProcess = 64
 	// maxClientsPerProcess leaves each client 20 of a process's 20,000 descriptors, because a client keeps the
 	// connections that it opens during an outage. It also bounds the duration of a garbage collection.

@@ -1,4 +1,4 @@
-// Package script parses and validates drill scripts. docs/drill.md describes the language.
+// Package script parses and validates drill scripts. docs/reference/drill.md describes the language.
 //
 // Variables and conditionals are resolved while parsing, so a Script holds only typed steps.
 package script

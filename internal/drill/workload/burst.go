@@ -16,7 +16,7 @@ import (
 // BurstKind selects what all workers of a fleet task do at the same moment.
 type BurstKind string
 
-// The kinds of bursts. docs/workload.md describes them.
+// The kinds of bursts. docs/reference/workload.md describes them.
 const (
 	BurstRead      BurstKind = "read"
 	BurstWrite     BurstKind = "write"

@@ -2,7 +2,7 @@
 // an event loop can serve thousands. golang.org/x/net/http2 parses and validates the frames and the header fields. This
 // package adds the states of the streams and flow control. It has no server push, and ignores priorities and trailers.
 //
-// See journal/http-on-socket-loops.md.
+// See journal/decisions/http-on-socket-loops.md.
 package http2server
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // transfer is read(2) or write(2) on a nonblocking descriptor. syscall.Read and syscall.Write announce a blocking call
-// to the Go runtime, which wakes the monitor thread of an idle process; see journal/large-fleet-generator.md.
+// to the Go runtime, which wakes the monitor thread of an idle process; see journal/decisions/large-fleet-generator.md.
 func transfer(trap, descriptor uintptr, data []byte) (byteCount int, errno syscall.Errno) {
 	address := unsafe.Pointer(unsafe.SliceData(data))
 	result, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(address), uintptr(len(data)))

@@ -45,7 +45,7 @@ func (c *Credentials) PeerServerConfig(peerName string) *tls.Config {
 // the caller decides whether it may answer.
 func (c *Credentials) PeerClientConfig(peerName string, acceptsGateway bool) *tls.Config {
 	config := newBaseConfig()
-	config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the fastest in Go; see journal/tls.md
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the fastest in Go; see journal/decisions/tls.md
 	// VerifyConnection replaces the built-in verification, which cannot follow a reloaded CA file
 	// and identifies a server by its address instead of its role and name.
 	config.InsecureSkipVerify = true

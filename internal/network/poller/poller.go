@@ -4,7 +4,7 @@
 // that a packet wakes no thread while the loop works or sleeps. Any other net.Conn is served by goroutines.
 // A Poller that has only such sockets blocks on channels alone, as testing/synctest requires.
 //
-// See journal/socket-poller.md.
+// See journal/decisions/socket-poller.md.
 package poller
 
 import (

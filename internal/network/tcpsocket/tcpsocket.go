@@ -1,5 +1,5 @@
 // Package tcpsocket opens the TCP sockets of clients and members, and sets their options. It touches only those sockets
-// and the resolver, whose answers it keeps for the whole process. See journal/names-and-socket-options.md.
+// and the resolver, whose answers it keeps for the whole process. See journal/decisions/names-and-socket-options.md.
 package tcpsocket
 
 import (

@@ -4,7 +4,7 @@ import "time"
 
 // A path with an MTU black hole drops large packets without an ICMP message. The first large message then stops its
 // connection for good, and its copy stops the next one, although every handshake succeeds. The third connection
-// therefore has small segments. See journal/peer-packet-loss.md.
+// therefore has small segments. See journal/decisions/peer-packet-loss.md.
 const (
 	// blackHoleTickCount is the age up to which a connection that is silent has failed at its first large message.
 	blackHoleTickCount = int(2 * time.Second / tickInterval)

@@ -165,7 +165,7 @@ func (c *connection) runTick() {
 
 // maybeReplaceBBR is for a distant peer. BBR paces a connection at about its mean rate, so one large write would delay
 // the log for several round trips. Until a connection carries writes, BBR keeps its window open for a failover, which
-// CUBIC does not by default. See journal/regions.md.
+// CUBIC does not by default. See journal/decisions/regions.md.
 func (c *connection) maybeReplaceBBR() {
 	if c.hasSentBulkData && !c.hasReplacedBBR && c.window.minRoundTrip >= minDistantRoundTrip {
 		c.hasReplacedBBR = true

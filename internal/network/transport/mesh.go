@@ -83,7 +83,7 @@ type MeshConfig struct {
 // message. Delivery is at most once.
 //
 // One goroutine, the loop, repeats Wait, Send and Flush. Only Wake, DialStream and ListSentBytes are safe for
-// concurrent use. Dials and handshakes run on goroutines of their own. See journal/peer-connections.md.
+// concurrent use. Dials and handshakes run on goroutines of their own. See journal/decisions/peer-connections.md.
 type Mesh struct {
 	config   MeshConfig
 	ctx      context.Context

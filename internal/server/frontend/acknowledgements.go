@@ -14,7 +14,7 @@ type inputRecord struct {
 
 // restoreDelayedAcknowledgements finds the connections whose input the kernel has acknowledged by itself. It would
 // acknowledge their next packet at once too, so the probe that follows a late request would cost two packets.
-// See journal/packet-counts.md.
+// See journal/measurements/packet-counts.md.
 func (l *socketLoop) restoreDelayedAcknowledgements() {
 	expiredCount := 0
 	for _, record := range l.recentInputs {

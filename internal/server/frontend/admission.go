@@ -54,7 +54,7 @@ func (l handshakeLimiter) setStatus(status *wire.GatewayStatus) {
 
 // admittingListener puts new connections behind the work of the established ones, however little CPU the process gets.
 // It admits a few, and then waits until the requests that have arrived meanwhile have reached the Gateway. The other
-// connections wait in the kernel's queue, where they cost nothing. See journal/recovery-from-overload.md.
+// connections wait in the kernel's queue, where they cost nothing. See journal/decisions/recovery-from-overload.md.
 //
 // Only one goroutine may call Accept.
 type admittingListener struct {

@@ -205,5 +205,6 @@ func TestDocumentedGroupCommands(t *testing.T) {
 	t.Parallel()
 	celltest.FindProgram(t, "curl")
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, "../../../docs/shards-http.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
+	doctest.RunTranscripts(t, "../../../docs/guides/shards-http.md", celltest.Start(t,
+		celltest.Options{ReplicaCount: 1}))
 }

@@ -112,5 +112,5 @@ func TestValidationRejectsUndescribedResponses(t *testing.T) {
 func TestDocumentedCommands(t *testing.T) {
 	celltest.FindProgram(t, "curl")
 	celltest.FindProgram(t, "jq")
-	doctest.RunTranscripts(t, "../../../docs/http-api.md", celltest.Start(t, celltest.Options{}))
+	doctest.RunTranscripts(t, "../../../docs/reference/http-api.md", celltest.Start(t, celltest.Options{}))
 }

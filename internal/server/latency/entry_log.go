@@ -20,7 +20,7 @@ type entryTimes struct {
 }
 
 // EntryLog remembers when this member wrote, synced and committed its latest entries, and so can split the latency
-// of a request. It is safe for concurrent use. See journal/time-analysis.md.
+// of a request. It is safe for concurrent use. See journal/decisions/time-analysis.md.
 type EntryLog struct {
 	mutex   sync.Mutex
 	entries [retainedEntryCount]entryTimes

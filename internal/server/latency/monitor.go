@@ -1,5 +1,5 @@
 // Package latency times the stages of a replica's work, one batch at a time, and names those that are slow.
-// See journal/latency-diagnosis.md.
+// See journal/decisions/latency-diagnosis.md.
 package latency
 
 import (

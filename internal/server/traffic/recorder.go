@@ -1,5 +1,5 @@
 // Package traffic finds the busiest clients and paths of a replica. It counts only while somebody waits for the
-// result, and in bounded memory. See journal/traffic-sampling.md.
+// result, and in bounded memory. See journal/decisions/traffic-sampling.md.
 package traffic
 
 import (

@@ -26,7 +26,7 @@ const (
 )
 
 // EnlargeWriteBuffer makes the flushes of the current and of later states rarer, so that more writes of one key share
-// a record. It costs memory, and time after a crash. journal/log-cost.md has the measurements.
+// a record. It costs memory, and time after a crash. journal/decisions/log-cost.md has the measurements.
 func (d *Directory) EnlargeWriteBuffer() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -11,7 +11,7 @@ import (
 
 const (
 	// An export omits the garbage of a file if that is at least 1/exportedGarbageDivisor of it. For less, reading the
-	// values one by one costs more CPU time than the transfer saves: see journal/log-cost.md.
+	// values one by one costs more CPU time than the transfer saves: see journal/decisions/log-cost.md.
 	exportedGarbageDivisor = 4
 	// exportReadAheadCount large values are requested from the disk before they are needed.
 	exportReadAheadCount = 256

@@ -8,7 +8,7 @@ import (
 )
 
 // A flush syncs every partition that it changes, so they should be few. A rewrite delays the next flush and needs
-// free space, so they should be small. journal/file-store.md has the measurements.
+// free space, so they should be small. journal/decisions/file-store.md has the measurements.
 const (
 	targetPartitionCount = 32
 	minPartitionBytes    = 32 << 20

@@ -1,4 +1,5 @@
-// Package filestore is the durable store of the state. journal/file-store.md compares it with the alternatives.
+// Package filestore is the durable store of the state. journal/decisions/file-store.md compares it with the
+// alternatives.
 //
 // The keys are divided into partitions: ranges of keys with one first byte, so that each kind of record is cleaned at
 // its own pace. A partition is one append-only file. A flush appends the partition's large values, and then a table:

@@ -6,7 +6,8 @@ import "time"
 const minThrottleDelay = time.Millisecond
 
 // throttle slows the writer while a flush is due and the previous one is still running. Without it the writer would
-// fill the buffer at once, and then stop for the rest of that flush. journal/log-cost.md has the measurements.
+// fill the buffer at once, and then stop for the rest of that flush. journal/decisions/log-cost.md has the
+// measurements.
 type throttle struct {
 	// WriteBehindStore.mutex guards these. A flush includes the cleaning that follows it.
 	flushStartedAt    time.Time

@@ -9,8 +9,8 @@ import (
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 )
 
-// ReplaceAuthority follows the procedure of docs/security.md for all members, for OperatorFiles, and for workerFiles,
-// which are those of an operator named "worker".
+// ReplaceAuthority follows the procedure of docs/operations/security.md for all members, for OperatorFiles, and for
+// workerFiles, which are those of an operator named "worker".
 func (c *Cell) ReplaceAuthority(workerFiles pki.Files) {
 	const reloadDelay = 2 * time.Second
 	previous, next := c.Authority, pkitest.NewAuthority(c.t)

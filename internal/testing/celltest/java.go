@@ -34,7 +34,7 @@ func FindJavaBuildProblem() error {
 func BuildJavaClient(t testing.TB) string {
 	t.Helper()
 	if err := FindJavaBuildProblem(); err != nil {
-		ReportMissingProgram(t, "the packages of docs/java-client.md", err)
+		ReportMissingProgram(t, "the packages of docs/guides/java-client.md", err)
 	}
 	root, err := exec.CommandContext(t.Context(), "go", "list", "-m", "-f", "{{.Dir}}").Output()
 	require.NoError(t, err)

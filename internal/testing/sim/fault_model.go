@@ -16,7 +16,7 @@ const minUnreachableTime = 2 * time.Second
 const outsideFaultModelPrefix = "ended outside the fault model: "
 
 // faultModelExceeded is the value of the panic that ends a run whose faults exceed what the cell
-// promises to survive. The conditions are those of docs/guarantees.md.
+// promises to survive. The conditions are those of docs/reference/guarantees.md.
 type faultModelExceeded struct{}
 
 func (s *simulation) endOutsideFaultModel(cause string) {

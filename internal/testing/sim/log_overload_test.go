@@ -268,7 +268,8 @@ func TestSlowPrimaryKeepsItsBudget(t *testing.T) {
 	}).Violation)
 }
 
-// BenchmarkLogOverload reports simulated values, which one iteration gives exactly. See journal/log-budget.md.
+// BenchmarkLogOverload reports simulated values, which one iteration gives exactly.
+// See journal/decisions/log-budget.md.
 func BenchmarkLogOverload(b *testing.B) {
 	const duration = 5 * time.Second
 	for _, base := range []struct {

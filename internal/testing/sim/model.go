@@ -67,7 +67,7 @@ func (ms modelState) clone() modelState {
 	return ms
 }
 
-// model is an implementation of docs/data-model.md that shares no code with package state. It predicts
+// model is an implementation of docs/reference/data-model.md that shares no code with package state. It predicts
 // the result and the direct events of each committed command, and the answer to each read. Where the
 // cell chooses the moment, as in the removal of an ended session, it checks the precondition of each event.
 type model struct {

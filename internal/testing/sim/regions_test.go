@@ -36,7 +36,8 @@ func TestRequestsAcrossRegionsTakeOneRoundTripToTheNearestRegion(t *testing.T) {
 	})
 }
 
-// BenchmarkRegions reports simulated values, which one iteration gives exactly. See journal/primary-placement.md.
+// BenchmarkRegions reports simulated values, which one iteration gives exactly.
+// See journal/decisions/primary-placement.md.
 func BenchmarkRegions(b *testing.B) {
 	for name, stopPrimary := range map[string]func(*host){
 		"none": func(*host) {},

@@ -113,7 +113,8 @@ func TestGatewaysAddNoTrafficToThePrimary(t *testing.T) {
 	}
 }
 
-// BenchmarkTreeDesigns reports simulated values, which one iteration gives exactly. See journal/gateway-tree.md.
+// BenchmarkTreeDesigns reports simulated values, which one iteration gives exactly.
+// See journal/decisions/gateway-tree.md.
 func BenchmarkTreeDesigns(b *testing.B) {
 	for _, gatewayCount := range []int{4, 10, 24} {
 		for _, design := range []struct {

@@ -11,7 +11,7 @@ import (
 //
 // Go 1.26 runs a virtual timer that is already due on the thread that resets or reads it, but with one race
 // context for all timers of the test. Two threads in that context crash the process.
-// See journal/test-corrections.md.
+// See journal/decisions/test-corrections.md.
 func RunTest(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	if hasRaceDetector {

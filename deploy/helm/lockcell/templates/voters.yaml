@@ -1,6 +1,6 @@
 {{- /*
 Each voter is a StatefulSet of one pod, because the pods of one StatefulSet would mount the same Secret.
-journal/helm-chart.md has the alternatives.
+journal/decisions/helm-chart.md has the alternatives.
 */}}
 {{- $zones := .Values.zones | default (list "") }}
 {{- $standbyOf := .Values.standbyOf }}

@@ -99,7 +99,7 @@ func (d *Detector) RecordAppend(now timing.AwakeTime) { d.silentSince = max(d.si
 func (d *Detector) RecordTimeout() { d.stableTime = 0 }
 
 // GetExpectedGap returns the longest recent gap that could recur at the current round trip. A stall can recur at any
-// time, but the gaps of a full link end with its queue. See journal/bug-known-1-takeover-behind-a-packet-limit.md.
+// time, but the gaps of a full link end with its queue. See journal/bugs/known-1-takeover-behind-a-packet-limit.md.
 func (d *Detector) GetExpectedGap() time.Duration {
 	return min(d.peakGap, d.peakStall+retransmissionRoundTrips*d.roundTrip)
 }

@@ -1,6 +1,6 @@
 // Package placement estimates how fast each voter would serve the cell as the primary, and decides when that justifies
 // a transfer. It computes only on the probes and times that it is given, and affects only liveness.
-// See journal/primary-placement.md.
+// See journal/decisions/primary-placement.md.
 package placement
 
 import (

@@ -35,7 +35,7 @@ type Settings struct {
 	// MasterLease is how long after sending a heartbeat that a majority has answered the primary serves read indexes
 	// alone. That saves a backup's gateway one message each way per batch of reads, and the primary's a round trip.
 	// It is 0 by default, so that every read has a read quorum: a primary whose clock stopped during a pause would
-	// serve stale reads. Set it only where no hypervisor can pause a replica. See journal/stopped-clocks.md.
+	// serve stale reads. Set it only where no hypervisor can pause a replica. See journal/decisions/stopped-clocks.md.
 	MasterLease time.Duration
 	// SilenceTimeout is the shortest time without a heartbeat or append after which a backup suspects
 	// the primary.

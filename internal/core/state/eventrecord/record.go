@@ -1,6 +1,6 @@
 // Package eventrecord encodes the events of one entry, for the watch history. Most events match no watch of a member,
 // so they stay encoded in its memory too, and only a match becomes a wire.Event.
-// See journal/mass-takeover.md.
+// See journal/decisions/mass-takeover.md.
 //
 // A plain record, which is that of the formats up to 5, has the number of its events and then all fields of each. A
 // compact record starts with 0, that number and its bases. Its events have differences from the bases, and refer to the

@@ -1,5 +1,6 @@
 // Package filehistory keeps the changes of permanent files with the contents that they replaced, and the administrative
-// changes. It answers reads at past points. journal/file-history.md compares its layout with the alternatives.
+// changes. It answers reads at past points. journal/decisions/file-history.md compares its layout with the
+// alternatives.
 //
 // The version of a file at a revision is the one that its first later change replaced, or else the current one.
 //

@@ -1,4 +1,5 @@
-// Package lockhistory stores the latest grants and releases of every lock. journal/lock-history.md has the reasons.
+// Package lockhistory stores the latest grants and releases of every lock. journal/decisions/lock-history.md has the
+// reasons.
 //
 // An event costs no lookup and no record of its own. The hash of its lock's path selects a bucket, and the event moves
 // through three places:

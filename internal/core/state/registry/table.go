@@ -3,7 +3,7 @@
 // only the records of codec.KindSubscriber and its two fields of the header. It exists from state format 6 on.
 //
 // The registration of a standby member stays until an operator removes it, so that its absence raises an alert. It can
-// also seal the cell for a planned move; see journal/standby-members.md.
+// also seal the cell for a planned move; see journal/decisions/standby-members.md.
 package registry
 
 import (

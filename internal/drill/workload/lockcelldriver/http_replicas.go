@@ -27,7 +27,7 @@ var (
 	errIsPrimary = errors.New("the replica is the primary")
 )
 
-// replicaOrder selects the replica of a client, by the rules of docs/http-api.md.
+// replicaOrder selects the replica of a client, by the rules of docs/reference/http-api.md.
 type replicaOrder struct {
 	// lifetime ends a planned move.
 	lifetime context.Context
