@@ -2206,7 +2206,7 @@ components:
       additionalProperties: false
       required: [name, severity, message, cell_wide]
       properties:
-        name: { type: string } # see "Conditions" in docs/operations/operations.md
+        name: { type: string } # see "Conditions" in docs/operations/monitoring.md
         severity: { type: string, enum: [warning, refusing] }
         message: { type: string } # the values and the remedy
         cell_wide: { type: boolean } # every current replica reports it

@@ -79,7 +79,7 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 	}
 	const namePattern = `\b((?:lockcell|process)_\w+?)(?:_bucket|_count|_sum)?\b`
 	require.Subset(t, actualNames, findMatches(t, namePattern,
-		"prometheus/alerts.yml", "grafana/lockcell.json", "../docs/operations/operations.md",
+		"prometheus/alerts.yml", "grafana/lockcell.json", "../docs/operations/monitoring.md",
 		"../docs/operations/diagnosis.md"))
 	for _, selector := range findMatches(t, `(operation="\w+")`, "prometheus/alerts.yml") {
 		require.Contains(t, string(body), selector)
@@ -92,8 +92,8 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 func TestVariablesNameRealFlags(t *testing.T) {
 	help := runProgram(t, celltest.GetBinary(t), "serve", "--help") + runProgram(t, celltest.GetBinary(t), "status", "--help")
 	paths := []string{
-		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "../docs/operations/operations.md",
-		"helm/lockcell/values.yaml",
+		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "helm/lockcell/values.yaml",
+		"../docs/operations/deploying.md", "../docs/operations/monitoring.md", "../docs/operations/membership.md",
 		"helm/lockcell/templates/_helpers.tpl", "helm/lockcell/templates/voters.yaml",
 		"helm/lockcell/templates/gateways.yaml",
 	}

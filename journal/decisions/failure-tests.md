@@ -61,7 +61,7 @@ load average of about 70. All passed.
 | Snapshot over 4 MiB/s under writes | 120 MiB, 256 KiB of log retention | One transfer. The size of the primary's log is not asserted |
 | Rolling restart of the primary | 50 restarts | No failed request |
 
-By hand, with TLS in five network namespaces: every systemd procedure of `docs/operations/operations.md`; a machine that vanished
+By hand, with TLS in five network namespaces: every systemd procedure of `docs/operations.md`; a machine that vanished
 without resets and returned at a new address under its old host name (healthy 2 s later); and a 300 MiB tmpfs filled on one,
 then on three replicas. They recovered without losing data once space was freed. On a 64 MiB tmpfs, 14 MiB of files were
 enough to fill the disk (the Pebble log took 42 MiB), and two replicas could not reopen it: a disk that lockcell itself has

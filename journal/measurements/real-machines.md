@@ -1,6 +1,6 @@
 # Power loss, slow disks and clock steps on five machines
 
-A cell installed as in `docs/operations/operations.md` (without systemd) served 3,000 dispatch workers and 20 fenced counters through
+A cell installed as in `docs/operations.md` (without systemd) served 3,000 dispatch workers and 20 fenced counters through
 `drill run --existing-cell`. The faults came from outside; a power loss drops the writes that were not synced.
 
 | Run | Faults | Result |

@@ -212,7 +212,7 @@ func (f *groupFixture) recordGroupEvents() {
 		func(r *record) { f.readEvents(f.cell.Replicas[0], r, minRevision) })
 }
 
-// restoreCell follows docs/operations/operations.md while the workers run.
+// restoreCell follows docs/operations/backups.md while the workers run.
 func (f *groupFixture) restoreCell(backupPath string) {
 	f.recordGroupEvents()
 	f.restartReplicas(f.cell.Replicas, func() {

@@ -19,7 +19,7 @@ var (
 
 func isUpgradeRun() bool { return *previousBinaryFlag != "" }
 
-// upgradeCell stops all replicas and starts the current version on each, as docs/operations/operations.md describes.
+// upgradeCell stops all replicas and starts the current version on each, as docs/operations/upgrades.md describes.
 func (f *faultInjector) upgradeCell() {
 	executable := celltest.GetBinary(f.t)
 	time.Sleep(loadDurationBeforeUpgrade)

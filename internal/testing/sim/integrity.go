@@ -132,7 +132,7 @@ func (h *host) restartWithConfirmedState() {
 	h.start()
 }
 
-// maybeEndDispute follows docs/operations/operations.md, if the cell cannot decide whether e has diverged.
+// maybeEndDispute follows docs/operations/recovery.md, if the cell cannot decide whether e has diverged.
 func (s *simulation) maybeEndDispute(e *engine) {
 	if !s.hasOperator || e.disk.divergedIndex == 0 && !s.hasUndecidableDispute(e.host) {
 		return

@@ -1,4 +1,4 @@
-// Package membership_test follows the procedures of docs/operations/operations.md on cells under load.
+// Package membership_test follows the procedures of docs/operations on cells under load.
 package membership_test
 
 import (
