@@ -5,7 +5,7 @@ On [separate machines](../measurements/baseline-at-scale.md), one backup had fiv
 The one rule was too slow for a parent that is always 20 ms late, and too fast where every machine stalls for 30 ms.
 
 **Decision.** A failure still moves a child at once, but its timeouts grow while all candidates are slow. Every other change waits for a *review*, which
-each gateway runs about twice a second. [Architecture](../../docs/design/architecture.md#the-tree) has the rules.
+each gateway runs about twice a second. [The last section](#the-rules-in-full) has the rules.
 
 ## Balance
 
@@ -81,3 +81,12 @@ A relay's own clients had a median of 16 ms, and those of its children 26. We th
 
 With 100,000 workers its median was 29 and 32 ms, against 29 and 30 with relays. The voters lost 1 to 3 of their 8 cores to steal, so their children left for other zones, and the traffic between zones was 75-172 MB/s against 42-80.
 In the simulator, large writes on narrow links fell from 2,300 to 525 kB/s, because a backup sent each entry eight times. The next commit removes it.
+
+## The rules in full
+
+| Topic | Rule |
+|---|---|
+| [Candidates](../../internal/core/topology/tree.go) | Each subscriber derives them from the list of members: the relays of its zone, the voters of its zone, and then the other voters. A zone has relays once it has over two gateways, and over three for each backup |
+| [Failure of a parent](../../internal/core/topology/selector.go) | A subscriber also gets the heartbeats of up to three other candidates. It changes at once when its parent crashes, is silent, or is 30 ms behind another candidate. These timeouts grow while all candidates are slow, or while entries take long to arrive. Changes in quick succession back off to one in 2 s. The primary is a parent only if no backup can be |
+| [Review of a parent](../../internal/core/topology/review.go) | About twice a second, a subscriber leaves a working parent for a much faster or nearer candidate, or for one with two children fewer. A former primary gets no children for 10 s, so it wins the next election and repeated failovers move no child |
+| [Slow parent](../../internal/core/topology/delay.go) | A subscriber measures how much later than the first candidate each one reports a new index. A candidate is slow if that delay is 10 ms more than another's, and two to four times as long, for 1.4 s. No child moves to a parent whose own children wait as long for their entries. It gets no children back for 10 s, or for up to 5 minutes if that recurs |

@@ -4,7 +4,7 @@
 2,376 ms, while another backup had 177 ms and two voters were idle. Its clients stayed, because it answered every probe and never lagged by 400 ms.
 
 **Decision.** Each member under load measures its own delay, compares it with the median of the cell, and asks a fraction of its clients to use their standby
-connections. [Architecture](../../docs/design/architecture.md#slow-members) has the rules.
+connections. [The last section](#the-rules-in-full) has the rules.
 
 ## Choices
 
@@ -37,3 +37,16 @@ In `stalls of one applier`, that lowered the p99 from 237-250 ms to under 100.
 The scenarios `slow backup` and `slow gateway` of `TestFlowControl` stop one member for half of each 100 ms. In eight seeds each, the p99 was within twice the
 normal one after 5 s, and three quarters of the clients were back 15 s after the repair. In `uniformly slow gateways`, neither a kill nor that stop on
 every gateway moved a client.
+
+## The rules in full
+
+A member that is much slower than its peers [sheds](../../internal/core/shedding) clients. Under load, each member makes a read of its own every 20 ms. Its *delay* is
+the slowest such read in a typical 100 ms, so stalls, a lossy link, a slow parent and a late applier all count, but one failover does not.
+The delays travel up the tree, and the primary returns their median.
+
+While a member's delay exceeds 1.5 times the median plus 5 ms, it asks a growing fraction of its clients to use their standby connections. The fraction grows in
+proportion to the excess, by at most all clients in a second. It falls more slowly once the member is fast again, and the clients then return. If most members are slow, nobody moves.
+
+A member whose applier is later than twice the median plus 50 ms asks all its clients at once, for as long as that lasts. They also repeat their late calls on their standby connections.
+
+The backups also compare their numbers of active clients, and [refer](../../internal/core/node/referral.go) the excess to each other. A former primary gets none for 10 s, so it wins the next election and repeated failovers move no client.

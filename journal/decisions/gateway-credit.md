@@ -5,7 +5,7 @@ could not run it. Each overload had its own mechanism: seven quotas, four thresh
 memory, a cache of large reads, response batches and pauses after rejections. One client that read a 256 KiB file from 100 goroutines got
 about 100 reads a second, against 1,790 from 16.
 
-**Design.** `core/gateway` is part of the node, and `server/frontend` has the sockets. [Architecture](../../docs/design/architecture.md#flow-control)
+**Design.** `core/gateway` is part of the node, and `server/frontend` has the sockets. [The last section](#the-rules-in-full)
 describes the result. Options without figures were reasoned and not built. All figures are single runs on a machine with a load average of 50 to 75,
 so they are memory and counts.
 
@@ -88,3 +88,28 @@ it, at `ff19435`, gave 2,130-2,760 against 2,880-3,390. The cause was not found.
 In `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded` neither commit had an election in six runs. The longest healthy write took
 93-136 ms on 8 cores (formerly 291-356) and 0.9-1.1 s on 2 (formerly 0.8-1.0). A socket loop decodes up to 32 KiB from each of 40 flooding
 connections before it returns to the healthy one, so by reading the wait is CPU time. At a load average above 150 on 8 cores it reached 17 s.
+
+## The rules in full
+
+A gateway grants each connection [*credit*](../../internal/core/gateway/credit.go): a window for its unanswered requests, which shrinks as the
+gateway's budget fills. Once more requests wait than it has recently completed in a second, and at least 8,000, the active clients get equal windows with that sum, so the rest of the backlog
+stays in the clients. Renewals and releases have windows of their own, and pass that backlog. Small writes pass those of clients
+that have over 128 in flight. A client that ignores its credit gets `OVERLOADED` for the excess. The [protocol](../../docs/reference/protocol.md#overload) has the limits.
+
+Admitted requests share the log, the applier and the socket loops in order of arrival. Where several principals use a cell, each
+therefore has a [share](../../internal/core/gateway/principal_share.go) of started requests, and its other requests wait in the gateway.
+
+The size of a read's response is known only afterwards. A read that has its read index is correct at any later time, so it
+[waits](../../internal/core/gateway/read.go) until there is memory for its response.
+A watch has only a cursor, and advances as its client reads.
+
+Thousands of clients with one request each can still fill a link with packets. The gateway [detects that](../../internal/core/gateway/link.go)
+from a sample of TCP acknowledgements, which neither a failover nor a busy process delays. The link counts as full if most of them take longer
+than 80 ms and two round trips, for at least 200 ms. Bad links of some clients and short stalls therefore slow nobody else.
+
+A gateway with a full link publishes a *send interval*. The interval grows by up to 1 s in each second for which the link is full, up to 2.4 s, and
+otherwise falls by 125 ms a second. It is only a bound. A client waits between two packets for 32 times the lateness of its last reply, or until
+it has 16 requests to send, and gets one packet when all its requests are answered. The queue that consensus shares thus stays short, and a prompt reply ends the wait.
+
+Notifications cost an active client no packet. A changed status and the
+[progress of a watch](../../internal/core/gateway/progress.go) share the packet of the client's next reply.

@@ -5,7 +5,7 @@ Nothing related those bytes to the rate of replication, and a renewal waited beh
 on links of 100 Mbit/s stopped small writes for 44 s, and all six locks were lost. A tree of gateways did worse: its queues between members overflowed.
 
 **Decision.** The primary admits writes to the log within one budget, from three queues, and divides the gateways' credit from that budget.
-[Architecture](../../docs/design/architecture.md#the-budget-of-the-log) has the rules.
+[The last section](#the-rules-in-full) has the rules.
 
 ## Why the budget is spent at the primary
 
@@ -143,3 +143,37 @@ The rest was the quorum and, in one run, 125 ms of apply. Cleaning still runs in
 
 A later run, with a generator lag of 113 ms, had 162 and 191 large writes a second and a p99 of 502 ms. The backups forwarded 43 MB/s for about as many completed bytes, so nothing is sent twice within the cell.
 The slowest 1% of the large writes spent 10 of 13.6 s in retries: 1,000 writers wait 6 s for their turn, and a gateway refuses a write after 5 s. A reservation before the upload would save those copies, but needs a new frame in every client.
+
+## The rules in full
+
+Nothing can pass an entry in the log, so the primary keeps the log short. The cell has one [*budget*](../../internal/core/budget/budget.go) for the
+writes that the primary has proposed and no voter has applied. The budget is the measured rate of the log times a target latency, which is twice
+the latency without load plus 20 ms. It lies between 8 KiB and 2 MiB. Only an applied entry changes it, and a new primary inherits it, so an outage leaves it as it was.
+While the oldest entry is later than the target, the budget is at its minimum.
+A slow primary is late at any load, however. For the first 3 s of a backlog, and at latencies up to 250 ms, the log therefore still takes 90% of its peak rate of the last 2 s.
+
+The other commands [wait at the primary](../../internal/core/primary/admission.go), in three queues:
+
+| Queue | Enters the log |
+|---|---|
+| Renewals, releases and closes | At once |
+| Small writes, including acquires | Within the budget |
+| Writes from 16 KiB, and those of a client with over 128 in flight | Within a window, in order of arrival and in entries of their own. One write can exceed it |
+
+That [window](../../internal/core/primary/large_writes.go) allows no queue, in which small writes would wait too. It is twice the log's rate times its least latency, at least 256 KiB, and at most the budget.
+It closes while a voter has three windows to apply, for up to 100 ms.
+
+For example, a primary with a link of 100 Mbit/s needs 330 ms to send a transaction of 1 MB to four backups. It proposes one such transaction at a time,
+so a small write waits for only one, however many are queued.
+
+The heartbeats grant each gateway [credit](../../internal/core/primary/credit.go) for its unanswered writes, which bounds those queues. The gateways with waiting
+writes share equally what the log carries in one second, and each gets at most 1 MiB. The credit shrinks while a majority of the voters is slow to apply, so backups cannot fall behind
+without bound. While most clients use gateway-only members, that begins only at a lag of 500 ms. Subscribers [report](../../internal/core/primary/load.go) their lag up the tree instead. While most clients are on
+subscribers that are over 300 ms behind their parents, the credit shrinks and no large write enters the log. A write that has timed out keeps its credit while the primary may still hold it.
+A write that gets no credit within 5 s, or less if the results are slow too, fails with `OVERLOADED`.
+
+A gateway resends its unanswered writes after each change of its route. The primary drops the copies that it already has, so they use no budget.
+
+While a gateway's small writes complete but are late, its credit reports a [*write backlog*](../../docs/reference/protocol.md#overload). A [client](../../internal/clientcore/write_backlog.go) whose own writes are late then hedges none, and probes only
+a gateway that has been quiet for seconds. While its writes take over a second, it sends as few as two at a time, in one packet. Its reads pass the others.
+An overload starts before any client has heard of it. A client therefore always holds its writes while earlier ones have had no reply for 400 ms, and hedges a write only to a gateway that has just answered.
