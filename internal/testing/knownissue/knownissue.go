@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the bugs that the README lists under "Known issues".
+// Package knownissue marks the tests of the bugs that docs/known-issues.md and docs/limits.md list.
 package knownissue
 
 import "testing"
@@ -8,8 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, issueID string, isPromiseKept bool) {
 	t.Helper()
 	if isPromiseKept {
-		t.Errorf("%s no longer shows: make this an ordinary test, and remove the bug from the README's known issues",
-			issueID)
+		t.Errorf("%s no longer shows: make this an ordinary test, and remove its entry from the docs", issueID)
 	} else {
 		t.Logf("expected failure: %s", issueID)
 	}
