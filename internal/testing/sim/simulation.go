@@ -1,8 +1,3 @@
-// Package sim runs the production cores of a cell and its clients in one goroutine, on simulated
-// time, disks and links. A seed decides every delay and fault, so a run replays exactly.
-//
-// process and engine drive the same node.Node as internal/server. logChecker and model observe every step,
-// and end the run with a Violation. docs/reference/guarantees.md describes the checks and the flags.
 package sim
 
 import (
