@@ -1,4 +1,3 @@
-// Package transport connects the replicas of a cell over TCP.
 package transport
 
 import (
