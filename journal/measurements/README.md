@@ -19,4 +19,4 @@ Each entry records a series of runs: the question, the machines, the results and
 - [drill-collapses](drill-collapses.md): The collapses of `65b3af6` on one machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the bug fixes after `3a6293b` cost in speed.
 - [state-resources](state-resources.md): The CPU, memory and disk writes of the state machine and its store.
-- [sizing-runs](sizing-runs.md): Latency and memory as sessions, rates, files and connections grow, before the tree of gateways.
+- [checker-cost](checker-cost.md): The time and memory in which the checker tests 20 million operations.

@@ -1,17 +1,3 @@
-// Package checker tests the history of a drill against the promises P1 to P8 and the watch contract.
-//
-// It takes revisions and sequencers as the order that the cell claims, and verifies that order
-// against real time and against reference models that share no code with the server:
-//
-//  1. The overview reads all records and keeps the facts that span paths: sessions, worker faults,
-//     watches, and when each revision was first seen.
-//  2. A second pass checks each reply against real time and turns it into entries, which an
-//     external sort orders by path and revision.
-//  3. The models replay each path's entries as a stream, so a hot path needs no more memory than a
-//     cold one.
-//
-// A model reports a violation only if no operation of unknown outcome and no session expiry can
-// explain what a client saw.
 package checker
 
 import (

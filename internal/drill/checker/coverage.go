@@ -6,7 +6,7 @@ import (
 )
 
 // Evidence counts, for each promise, the observations that could have shown a violation of it.
-// docs/reference/checker.md defines them.
+// The package comment defines them.
 type Evidence struct {
 	AcknowledgedWrites int64 `json:"P1"`
 	RepeatedMutations  int64 `json:"P2"`

@@ -1,5 +1,3 @@
-// Package report turns the output directory of a drill into its verdict and figures: report.json,
-// report.html and a text summary.
 package report
 
 import (
