@@ -1,4 +1,5 @@
-// Package server runs one replica: it connects a node.Node to the disk, the network and the clock.
+// Package server runs one replica: it connects a node.Node to the disk, the network and the clock. It owns the data
+// directory, the listeners and the goroutines, and leaves the decisions of the protocol to the packages of core.
 package server
 
 import (

@@ -1,4 +1,5 @@
-// Package generation orders the cells that replace each other.
+// Package generation orders the cells that replace each other. It has no state, and computes only on the values that it
+// is given.
 //
 // A cell has three counters: revisions, sequencers and session IDs. When a cell of generation g is formed, and at
 // each of its cold starts, they start at the Unix time in microseconds plus g times Step. A restored cell has a higher

@@ -1,7 +1,7 @@
 // Package trust limits a restricted gateway, which is a member with a gateway certificate. Such a gateway reads
 // everything and speaks for any client, but has no part in consensus and no operator's authority. The first member with
-// a replica certificate on its way to the primary filters its messages, so that no later member needs to.
-// See journal/decisions/gateway-certificates.md.
+// a replica certificate on its way to the primary filters its messages, so that no later member needs to. The package
+// reads neither the state nor the log. See journal/decisions/gateway-certificates.md.
 package trust
 
 import (

@@ -1,4 +1,5 @@
-// Package watch keeps events in memory, and finds those of a watch after its cursor.
+// Package watch keeps events in memory, and finds those of a watch after its cursor. It writes no record, performs no
+// I/O and reads no clock.
 package watch
 
 import (

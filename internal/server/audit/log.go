@@ -1,4 +1,4 @@
-// Package audit records administrative changes and denied requests at a bounded rate.
+// Package audit records administrative changes and denied requests at a bounded rate. It writes only to its logger.
 package audit
 
 import (

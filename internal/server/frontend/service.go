@@ -1,6 +1,6 @@
-// Package frontend connects the clients of a replica to its gateway.Gateway. A few socket loops serve the framed
-// and HTTP/2 connections, and Execute and Stream serve the HTTP adapter. Each exchanges batches with the loop that owns
-// the Gateway.
+// Package frontend connects the clients of a replica to its gateway.Gateway. A few socket loops serve the framed and
+// HTTP/2 connections, and Execute and Stream serve the HTTP adapter. Each exchanges batches with the loop that owns the
+// Gateway. The package touches the clients' sockets, and no file of the data directory.
 package frontend
 
 import (

@@ -1,6 +1,6 @@
-// Package httpapi serves the HTTP/JSON API and the status page of a replica. It translates each HTTP
-// request into a wire.Request, which the gateway validates, admits and executes like any other.
-// api/openapi.yaml describes the API.
+// Package httpapi serves the HTTP/JSON API and the status page of a replica. It translates each HTTP request into a
+// wire.Request, which the gateway validates, admits and executes like any other. api/openapi.yaml describes the API.
+// The package touches neither the store nor the peers.
 package httpapi
 
 import (

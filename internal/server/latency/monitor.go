@@ -1,5 +1,5 @@
-// Package latency times the stages of a replica's work, one batch at a time, and names those that are slow.
-// See journal/decisions/latency-diagnosis.md.
+// Package latency times the stages of a replica's work, one batch at a time, and names those that are slow. It touches
+// only its own measurements. See journal/decisions/latency-diagnosis.md.
 package latency
 
 import (

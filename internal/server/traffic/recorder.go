@@ -1,5 +1,5 @@
-// Package traffic finds the busiest clients and paths of a replica. It counts only while somebody waits for the
-// result, and in bounded memory. See journal/decisions/traffic-sampling.md.
+// Package traffic finds the busiest clients and paths of a replica. It counts only while somebody waits for the result,
+// and in bounded memory. It touches only its own counters. See journal/decisions/traffic-sampling.md.
 package traffic
 
 import (

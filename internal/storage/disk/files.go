@@ -1,5 +1,5 @@
-// Package disk holds what the Raft log and the state store share: durable file operations and the
-// thresholds of free space.
+// Package disk holds what the Raft log and the state store share: durable file operations and the thresholds of free
+// space. It touches only the paths that it is given.
 package disk
 
 import (

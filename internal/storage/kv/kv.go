@@ -1,4 +1,5 @@
-// Package kv defines the ordered key-value store under the state machine.
+// Package kv defines the ordered key-value store under the state machine. It touches only memory; package filestore
+// provides the files.
 package kv
 
 import (

@@ -1,5 +1,5 @@
-// Package raftlog stores a replica's Raft log and hard state: on disk for the server, and in memory
-// for the simulator.
+// Package raftlog stores a replica's Raft log and hard state: on disk for the server, and in memory for the simulator.
+// It touches only the log's own directory, and does not interpret the data of entries.
 package raftlog
 
 import (
