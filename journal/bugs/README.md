@@ -1,7 +1,7 @@
 # Bugs
 
 There is one entry for each bug that was found in `3a6293b` or later. An entry's name begins with the name of the tester, a model,
-that found the bug. A title says "open" if the bug was open when the entry was written. The [README](../../README.md) lists the bugs that are open today.
+that found the bug. A title says "open" if the bug was open when the entry was written. [Known issues](../../docs/known-issues.md) lists the bugs that are open today.
 
 - [outcomes](outcomes.md) has the result for each listed limit, eased test and lead of `3a6293b`.
 - [leads-elections-and-counters](leads-elections-and-counters.md) and [leads-full-disks](leads-full-disks.md) have the results of later leads.
