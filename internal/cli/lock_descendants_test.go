@@ -134,3 +134,20 @@ func TestLockRunsAScriptWithoutAnInterpreterLine(t *testing.T) {
 	require.NoError(t, os.WriteFile(script, []byte("exit $1\n"), 0o700))
 	runner.start("lock", "/l", "--", script, "42").wait().requireExit(42, "")
 }
+
+// The kernel sends SIGHUP and SIGCONT when the exit of a member orphans a process group that has a stopped member.
+func TestExitOfTheCommandSendsNoSignalToTheCallersProcessGroup(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	// The process that fails to execute this file exits before the supervisor continues.
+	notExecutable := t.TempDir() + "/program"
+	require.NoError(t, os.WriteFile(notExecutable, []byte("\x00"), 0o700))
+	const script = `sleep 120 >&- 2>&- & trap "kill -KILL $!" EXIT; kill -STOP $!
+		is_stopped() { grep -q '^State:.T' /proc/$!/status; }
+		until is_stopped; do :; done
+		for index in $(seq 5); do "$@"; done; is_stopped`
+	for _, command := range []string{"true", notExecutable} {
+		wrapper := []string{"setsid", "--wait", "sh", "-c", script, "sh"}
+		runner.startWithWrapper(wrapper, "lock", "/l", "--", command).wait().requireExit(exitSuccess, "")
+	}
+}

@@ -32,7 +32,7 @@ type groupSignalDetector struct {
 func (d *groupSignalDetector) start() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.replaceProcessLocked(startIdleProcess())
+	d.replaceProcessLocked(startIdleProcess(nil))
 }
 
 func (d *groupSignalDetector) stop() {
@@ -46,7 +46,7 @@ func (d *groupSignalDetector) consumeSignal(signal syscall.Signal) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.process != nil && d.readPendingMaskLocked() != 0 { // Only a new process has an empty mask.
-		d.replaceProcessLocked(startIdleProcess())
+		d.replaceProcessLocked(startIdleProcess(nil))
 	}
 	isReceived := d.receivedMask&(1<<(signal-1)) != 0
 	d.receivedMask &^= 1 << (signal - 1)
@@ -56,18 +56,23 @@ func (d *groupSignalDetector) consumeSignal(signal syscall.Signal) bool {
 func (d *groupSignalDetector) replaceProcessLocked(next *exec.Cmd) {
 	if d.process != nil {
 		d.receivedMask |= d.readPendingMaskLocked()
-		_, _ = d.process.Process.Kill(), d.process.Wait() // Both errors say that it has exited.
+		stopIdleProcess(d.process)
 	}
 	d.process = next
 }
 
 // startIdleProcess returns nil if cat(1) cannot be started. The process exits when this one does.
-func startIdleProcess() *exec.Cmd {
+func startIdleProcess(attributes *syscall.SysProcAttr) *exec.Cmd {
 	command := exec.Command(detectorProgram)
+	command.SysProcAttr = attributes
 	if _, err := command.StdinPipe(); err != nil || startWithBlockedSignals(command) != nil {
 		return nil
 	}
 	return command
+}
+
+func stopIdleProcess(command *exec.Cmd) {
+	_, _ = command.Process.Kill(), command.Wait() // Both errors say that it has exited.
 }
 
 // startWithBlockedSignals relies on a child inheriting the signal mask of the forking thread.

@@ -21,6 +21,13 @@ func (s *supervisor) startCommand(path string, commandLine []string) error {
 	}
 	// groupID is 0 if the group's leader is outside this PID namespace. This process is then in that group.
 	system := &syscall.SysProcAttr{Setpgid: groupID != 0, Pgid: groupID, Pdeathsig: syscall.SIGKILL}
+	// If the command exited while it was the only member of its group with a parent in another group of the session,
+	// the kernel would take the group as newly orphaned, and send SIGHUP if a member is stopped. The idle process is a
+	// second such member until this process has left the session.
+	if idle := startIdleProcess(system); idle != nil {
+		defer stopIdleProcess(idle)
+	}
+	defer leaveSession(groupID)
 	// The parent-death signal is sent when the forking thread exits.
 	runtime.LockOSThread()
 	attributes := &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: system}
@@ -31,15 +38,18 @@ func (s *supervisor) startCommand(path string, commandLine []string) error {
 	if err != nil {
 		return fmt.Errorf("execute %s: %w", path, err)
 	}
-	// The kernel ignores Ctrl-Z in a group that no shell can resume, which it recognizes by no member having
-	// a parent in another group of the session. A group leader cannot call setsid(2), hence the first call.
-	// That fails only if the holder's group no longer exists.
-	if groupID != 0 {
-		_ = syscall.Setpgid(0, groupID)
-	}
-	_, _ = syscall.Setsid()
 	s.holderGroupID = groupID
 	return nil
+}
+
+// leaveSession is needed because the kernel ignores Ctrl-Z in a group that no shell can resume, which it recognizes by
+// no member having a parent in another group of the session.
+func leaveSession(holderGroupID int) {
+	// A group leader cannot call setsid(2). This call fails only if the holder's group no longer exists.
+	if holderGroupID != 0 {
+		_ = syscall.Setpgid(0, holderGroupID)
+	}
+	_, _ = syscall.Setsid()
 }
 
 func isTextFile(path string) bool {
