@@ -143,7 +143,7 @@ func TestVoterLimitsAGatewayCertificateUnderTheNameOfAVoter(t *testing.T) {
 	}
 	for resendAt := time.Now(); len(recorder.messages) < 2; {
 		require.NoError(t, ctx.Err(), "replies: %v", recorder.messages)
-		if !time.Now().Before(resendAt) { // The transport delivers a message at most once.
+		if !time.Now().Before(resendAt) { // The transport discards its queue during a slow handshake.
 			recorder.messages, resendAt = nil, time.Now().Add(10*time.Second)
 			for _, message := range messages {
 				message.CellId = before.CellId

@@ -317,6 +317,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [known-16: the checks of `import --atomic` and of an empty `put` were not atomic](known-16-guards-were-not-atomic.md)
 - [known-18: descendants outlived `lock` if it and its supervisor were both killed](known-18-both-processes-killed.md)
 - [libraries-2: after COMMAND has survived the lease's SIGTERM, `shards run` replaced its exit code](libraries-2-stale-missed-deadline.md)
+- [`lock` ended a stopped process of its caller](lock-hangs-up-a-stopped-process.md)
 - [record-4: above the storage quota, `lockcell put` could not shrink a file](record-4-full-quota-refuses-shrinking-put.md)
 
 ## Mirrors
