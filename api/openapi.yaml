@@ -1104,10 +1104,16 @@ paths:
                     description: The IDs of the cells from whose data this one was restored.
                     type: array
                     items: { $ref: "#/components/schemas/Hex64" }
+                  promoted:
+                    description: A promotion has formed the cell, so clients prefer it to each of its ancestors.
+                    type: boolean
+                  excludes_promotion:
+                    description: The standby members cannot have been promoted, so a new client need not ask them.
+                    type: boolean
                   ready: { type: boolean }
                   standby: { type: boolean } # a standby member, which reports no cell until its promotion
                   standby_addresses:
-                    description: The HTTP addresses of the standby members, which a client skips while any member serves.
+                    description: The HTTP addresses of the standby members, which a running client skips while any member serves.
                     type: array
                     items: { type: string }
                   members:

@@ -22,7 +22,7 @@ var errCellUnverified = errors.New("the replica has joined a cell that the clien
 
 // survey precedes the adoption of a cell, at the start and after a restore: the pool asks its endpoints for their
 // cell IDs, and adopts a cell only if none contradicts it. Otherwise the first answer would decide which cell gets the
-// writes.
+// writes. A cell that a promotion has replaced does not contradict its successor.
 type survey struct {
 	// candidates have a heldHello, and are in the order of its arrival. No survey is in progress without one.
 	candidates []*endpoint
@@ -33,12 +33,13 @@ type survey struct {
 }
 
 // checkCell returns an error if the gateway at target, which sent hello, belongs to a cell that the pool must not even
-// consider. It considers only a successor of the current cell, and only while no gateway of that is usable.
+// consider. It considers only a successor of the current cell, and only while no gateway of that is usable, unless a
+// promotion has replaced it.
 func (p *Pool) checkCell(target *endpoint, hello *wire.ServerHello, now time.Duration) error {
 	status := hello.GetStatus()
 	cellID := status.GetCellId()
 	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() &&
-		p.countConnectionsBefore(rankStalled, now) == 0
+		(status.Replaces(p.cellID) || p.countConnectionsBefore(rankStalled, now) == 0)
 	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
 		return nil
 	}
@@ -88,7 +89,7 @@ func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Dur
 	}
 	target.heldHello = &wire.ServerHello{
 		Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory,
-		ReportsTiming: hello.ReportsTiming, Error: hello.Error,
+		ReportsTiming: hello.ReportsTiming, Error: hello.Error, ExcludesPromotion: hello.ExcludesPromotion,
 	}
 	if hello.Error != nil {
 		p.closeHeldSocket(target)
@@ -136,6 +137,7 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 	if len(p.survey.candidates) == 0 {
 		return Never
 	}
+	p.rejectReplacedCandidates(now)
 	first := p.survey.candidates[0]
 	if err := p.checkCell(first, first.heldHello, now); err != nil {
 		p.rejectCandidates(err, now)
@@ -150,6 +152,18 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 	}
 	p.adoptCell(first.heldHello.Status.CellId, now)
 	return Never
+}
+
+// rejectReplacedCandidates leaves at least one candidate.
+func (p *Pool) rejectReplacedCandidates(now time.Duration) {
+	for _, candidate := range slices.Clone(p.survey.candidates) {
+		if slices.ContainsFunc(p.survey.candidates, func(other *endpoint) bool {
+			return other != candidate && other.heldHello.Status.Replaces(candidate.getCellID())
+		}) {
+			p.survey.asked = append(p.survey.asked, candidate)
+			p.rejectCandidate(candidate, ErrCellReplaced, now)
+		}
+	}
 }
 
 // askEndpoints dials the endpoints that must confirm the cell of hello, as far as sockets are free. It returns the
@@ -174,8 +188,12 @@ func (p *Pool) askEndpoints(hello *wire.ServerHello, now time.Duration) time.Dur
 	}
 	// Without a connection to a serving member, the pool would take the others for a cell that has no primary.
 	kept := p.survey.candidates[max(slices.IndexFunc(p.survey.candidates, (*endpoint).holdsServingHello), 0)]
+	// The sockets to standby members are additional, so that an unreachable region costs one surveyTimeout.
+	slices.SortStableFunc(unasked, func(a, b *endpoint) int {
+		return compareBool(a.isStandbyIn(hello), b.isStandbyIn(hello))
+	})
 	for _, target := range unasked {
-		if p.countSockets() >= maxSocketCount {
+		if p.countSockets() >= maxSocketCount && !target.isStandbyIn(hello) {
 			index := slices.IndexFunc(shuffled, func(e *endpoint) bool {
 				return e.hasSocket() && e != kept && getDeadline(e) == Never
 			})
@@ -206,7 +224,7 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 		return member.ClientAddress == target.address
 	})
 	switch {
-	case !target.isSurveyed(), slices.Contains(hello.MemberDirectory.GetStandbyAddresses(), target.address):
+	case !target.isSurveyed(), target.isStandbyIn(hello) && hello.ExcludesPromotion:
 		return 0
 	case !isMember || !hello.Status.Serving || target.isLearned:
 		return surveyTimeout
@@ -215,6 +233,10 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 	default:
 		return memberSurveyTimeout
 	}
+}
+
+func (e *endpoint) isStandbyIn(hello *wire.ServerHello) bool {
+	return slices.Contains(hello.MemberDirectory.GetStandbyAddresses(), e.address)
 }
 
 // isSurveyed reports whether e is a configured endpoint or a voter. A gateway-only member can outlive its cell.
@@ -230,10 +252,12 @@ func (e *endpoint) getCellID() uint64 {
 	return e.heldHello.GetStatus().GetCellId()
 }
 
-// findConflict returns nil unless a surveyed endpoint belongs to another cell than candidate.
+// findConflict returns nil unless a surveyed endpoint belongs to a cell that is neither that of candidate nor replaced
+// by it.
 func (p *Pool) findConflict(candidate *endpoint) *wire.Error {
 	for _, other := range p.slots {
-		if other.isSurveyed() && other.getCellID() != 0 && other.getCellID() != candidate.getCellID() {
+		if cellID := other.getCellID(); other.isSurveyed() && cellID != 0 && cellID != candidate.getCellID() &&
+			!candidate.heldHello.Status.Replaces(cellID) {
 			return wire.NewError(wire.Code_FAILED_PRECONDITION,
 				"the endpoints belong to different cells: %s to %016x and %s to %016x; list the endpoints of only one",
 				candidate.address, candidate.getCellID(), other.address, other.getCellID())

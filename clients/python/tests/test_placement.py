@@ -26,7 +26,8 @@ class FakeMember(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), FakeHandler)
         self.name, self.zone, self.members = name, zone, members
         self.address = f"127.0.0.1:{self.server_port}"
-        self.is_shedding = self.is_full = False
+        self.is_shedding = self.is_full = self.is_promoted = False
+        self.excludes_promotion = True
         self.standby_addresses: list[str] = []
         self.request_count = 0
         members.append(
@@ -44,11 +45,16 @@ class FakeHandler(BaseHTTPRequestHandler):
         member = self.server
         status, body = HTTPStatus.OK, member.name
         member.request_count += 1
-        if member.address in member.standby_addresses:
+        if member.address in member.standby_addresses and not member.is_promoted:
             body = json.dumps({"name": member.name, "standby": True})
         elif self.path == "/v1/discovery":
             identity = {"name": member.name, "cell_id": "1", "ready": True, "members": member.members}
-            body = json.dumps(identity | {"standby_addresses": member.standby_addresses})
+            if member.is_promoted:
+                identity |= {"cell_id": "2", "ancestor_ids": ["1"], "promoted": True}
+            else:
+                identity["standby_addresses"] = member.standby_addresses
+                identity["excludes_promotion"] = member.excludes_promotion
+            body = json.dumps(identity)
         elif member.is_full:
             status = HTTPStatus.TOO_MANY_REQUESTS
             body = json.dumps({"error": {"code": "overloaded", "message": "the voter is full"}})
@@ -103,6 +109,38 @@ def test_failover_skips_the_standby_members(
             full.is_full, other.is_full = True, False
             assert client.get("/file").content == other.name.encode()
     assert sum(standby.request_count for standby in standbys) == request_count
+
+
+def add_standby_members(members: dict[str, FakeMember]) -> list[str]:
+    """Make g0 to g2 the standby members of r0 to r2, and return the addresses of all six."""
+    addresses = [members[name].address for name in ("r0", "r1", "r2", "g0", "g1", "g2")]
+    members["r0"].members.clear()
+    for member in members.values():
+        member.standby_addresses = addresses[3:]
+    return addresses
+
+
+def test_new_client_that_reaches_both_cells_uses_the_promoted_one(
+    members: dict[str, FakeMember], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._discovery._SURVEY_TIMEOUT_SECONDS", 60)
+    addresses = add_standby_members(members)
+    for name, member in members.items():
+        member.is_promoted, member.excludes_promotion = name.startswith("g"), False
+    for _ in range(20):
+        with lockcell.Client(addresses) as client:
+            assert client.get("/file").content.startswith(b"g")
+
+
+def test_client_follows_a_promotion_although_a_replaced_voter_answers(
+    members: dict[str, FakeMember], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._transport._PROMOTION_SEARCH_DELAY_SECONDS", 0)
+    with lockcell.Client(add_standby_members(members)) as client:
+        assert client.get("/file").content.startswith(b"r")
+        for name, member in members.items():
+            member.is_promoted, member.is_full = name.startswith("g"), name.startswith("r")
+        assert client.get("/file").content.startswith(b"g")
 
 
 def test_distances_are_those_of_the_go_client() -> None:

@@ -12,8 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // droppingConn discards what is written to it while isDropping is set.
@@ -69,28 +70,78 @@ func TestClientDialsNoStandbyDuringFailovers(t *testing.T) {
 	})
 }
 
+// newDistantClient lists the voters and the standby members, and needs delay more for each dial of one in distant.
+func (f *fixture) newDistantClient(distant members, delay time.Duration) *client.Client {
+	return f.NewClientWithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if slices.Contains(listEndpoints(distant), address) {
+			if err := clock.Sleep(ctx, delay); err != nil {
+				return nil, err
+			}
+		}
+		return f.Replicas[0].Dial(ctx, address)
+	}, listEndpoints(slices.Concat(f.Replicas, f.Standbys))...)
+}
+
 func TestNewClientThatReachesBothCellsUsesTheSuccessor(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
 		f.putAndReplicate("/file", "replicated")
 		f.cutOff(f.Replicas, f.Standbys)
 		f.putAndReplicate("/file", "lost")
 		f.promote(f.newOptions(f.Standbys))
-		standbyEndpoints := listEndpoints(f.Standbys)
-		dial := func(ctx context.Context, address string) (net.Conn, error) {
-			if slices.Contains(standbyEndpoints, address) {
-				time.Sleep(70 * time.Millisecond) // The round trip to the other region.
+		requireSuccessor := func() {
+			for _, distant := range slices.Repeat([]members{f.Standbys, f.Replicas, nil}, 10) {
+				user := f.newDistantClient(distant, 300*time.Millisecond)
+				celltest.RequireContent(f.t, user, "/file", "replicated")
+				user.Abort()
 			}
-			return f.Replicas[0].Dial(ctx, address)
 		}
-		user, err := f.TryNewClient(dial, append(f.Endpoints(), standbyEndpoints...)...)
-		if err != nil {
-			require.ErrorContains(f.t, err, "the endpoints belong to different cells")
-			knownissue.ExpectFailure(f.t, "standby-2", false)
-			return
+		requireSuccessor()
+		stopAll(f.Replicas)
+		startAll(f.Replicas)
+		requireSuccessor()
+		f.Standbys[0].Stop()
+		requireSuccessor()
+	})
+}
+
+func TestNewClientWaitsForStandbysOnlyIfThreeAreAbsent(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		// measureStart begins at the first dial of a voter, because the client dials its endpoints in a random order.
+		measureStart := func() time.Duration {
+			var startedAt atomic.Pointer[time.Time]
+			user := f.NewClientWithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				if slices.Contains(listEndpoints(f.Standbys), address) {
+					return nil, clock.Sleep(ctx, time.Hour)
+				}
+				startedAt.CompareAndSwap(nil, new(time.Now()))
+				return f.Replicas[0].Dial(ctx, address)
+			}, listEndpoints(slices.Concat(f.Replicas, f.Standbys))...)
+			defer user.Abort()
+			return time.Since(*startedAt.Load())
 		}
-		file, err := user.Get(celltest.NewContext(f.t), "/file")
-		require.NoError(f.t, err)
-		knownissue.ExpectFailure(f.t, "standby-2", string(file.Content) == "replicated")
+		stopAll(f.Standbys[:2])
+		time.Sleep(2 * time.Second) // The voters exchange their addresses.
+		for range 30 {
+			require.Less(f.t, measureStart(), 200*time.Millisecond)
+			time.Sleep(370 * time.Millisecond)
+		}
+		f.Standbys[2].Stop()
+		time.Sleep(wire.PromotionSilence - time.Second)
+		var durations []time.Duration
+		for range 30 {
+			durations = append(durations, measureStart())
+		}
+		require.InDelta(f.t, 0.7, slices.Max(durations).Seconds(), 0.01)
+	})
+}
+
+func TestClientFollowsAPromotionAlthoughAReplacedVoterAnswers(t *testing.T) {
+	runWithCell(t, func(f *fixture) {
+		f.putAndReplicate("/file", "replicated")
+		f.cutOff(f.Replicas, f.Standbys)
+		stopAll(f.Replicas[1:])
+		f.promote(f.newOptions(f.Standbys))
+		f.requireContent("/file", "replicated")
 	})
 }
 

@@ -42,14 +42,22 @@ type statusPublisher struct {
 	openReadError *wire.Error
 	isClosing     bool
 	hello         *wire.ServerHello
+	// excludesPromotion concerns only new clients, so no change of it is pushed.
+	excludesPromotion bool
+}
+
+// SetExcludesPromotion sets wire.ServerHello.ExcludesPromotion.
+func (g *Gateway) SetExcludesPromotion(excludesPromotion bool) {
+	g.excludesPromotion = excludesPromotion
 }
 
 // GetHello returns the current ServerHello, which is immutable.
 func (g *Gateway) GetHello() *wire.ServerHello {
-	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit || g.hello.MemberDirectory != g.directory {
+	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit || g.hello.MemberDirectory != g.directory ||
+		g.hello.ExcludesPromotion != g.excludesPromotion {
 		g.hello = &wire.ServerHello{
 			ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit, MemberDirectory: g.directory,
-			ReportsTiming: true,
+			ReportsTiming: true, ExcludesPromotion: g.excludesPromotion,
 		}
 	}
 	return g.hello

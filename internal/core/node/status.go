@@ -30,6 +30,7 @@ func (n *Node) setView(view router.View) {
 
 func (n *Node) updateStatus() {
 	serving := n.view.Primary != "" || n.now < n.servingUntil
+	n.gateway.SetExcludesPromotion(serving && !n.view.Stale && n.excludesPromotion())
 	status := gatewayStatus{
 		n.name,
 		n.cellID,
@@ -58,6 +59,15 @@ func (n *Node) updateStatus() {
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,
 			Relaying: status.relaying, Stale: status.stale, Draining: status.draining,
 			AliasIds: aliasIDs, AncestorIds: genesis.GetAncestorIds(), IsStandbyMember: status.isStandby,
+			IsPromoted: genesis.GetPromotion() != nil,
 		})
 	}
+}
+
+func (n *Node) excludesPromotion() bool {
+	if n.machine == nil {
+		return false
+	}
+	listing := n.machine.GetSubscribers()
+	return listing.StandbyCount > 0 && listing.ExcludesPromotion(n.machine.Position().TimeUnixUs)
 }

@@ -49,8 +49,11 @@ func (c *Core) maybeRegister() {
 	if last.wasListed && listed != nil && listed.PeerAddress != c.options.PeerAddress {
 		return // A gateway that started later has taken the name, and keeps it while it renews.
 	}
-	if c.now-last.sentAt < registry.RenewalInterval && last.parent == c.parent.Name && isListed &&
-		last.isReady == current.IsReady {
+	interval := registry.RenewalInterval
+	if c.options.IsStandby {
+		interval, current.AppliedTimeUnixUs = registry.StandbyRenewalInterval, c.applied.Position().TimeUnixUs
+	}
+	if c.now-last.sentAt < interval && last.parent == c.parent.Name && isListed && last.isReady == current.IsReady {
 		return
 	}
 	last.sentAt, last.parent, last.isReady = c.now, c.parent.Name, current.IsReady

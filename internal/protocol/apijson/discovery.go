@@ -15,6 +15,9 @@ type Discovery struct {
 	// IsStandby says that the replica is a standby member, and StandbyAddresses has the HTTP addresses of all.
 	IsStandby        bool     `json:"standby,omitempty"`
 	StandbyAddresses []string `json:"standby_addresses,omitempty"`
+	// IsPromoted is that of wire.GatewayStatus, and ExcludesPromotion that of wire.ServerHello.
+	IsPromoted        bool `json:"promoted,omitempty"`
+	ExcludesPromotion bool `json:"excludes_promotion,omitempty"`
 }
 
 // MemberAddresses holds the addresses that a member has advertised.
@@ -31,6 +34,7 @@ func NewDiscovery(hello *wire.ServerHello) Discovery {
 	status := hello.GetStatus()
 	converted := Discovery{
 		Name: status.GetName(), IsStandby: status.GetIsStandbyMember(),
+		IsPromoted: status.GetIsPromoted(), ExcludesPromotion: hello.GetExcludesPromotion(),
 		StandbyAddresses: hello.GetMemberDirectory().GetStandbyHttpAddresses(),
 		Ready:            status.GetServing() && !status.GetRelaying() && !status.GetDraining(),
 		Members: convertAll(hello.GetMemberDirectory().GetMembers(), func(member *wire.MemberAddresses) MemberAddresses {

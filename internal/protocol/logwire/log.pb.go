@@ -494,6 +494,8 @@ type Registration struct {
 	SealsCell bool `protobuf:"varint,13,opt,name=seals_cell,json=sealsCell,proto3" json:"seals_cell,omitempty"`
 	// Removes the standby member called name.
 	IsRemoval bool `protobuf:"varint,14,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// The primary's clock in the last entry that the standby member had applied.
+	AppliedTimeUnixUs int64 `protobuf:"varint,15,opt,name=applied_time_unix_us,json=appliedTimeUnixUs,proto3" json:"applied_time_unix_us,omitempty"`
 	// The principal that has requested the removal.
 	RemovedBy     string `protobuf:"bytes,30,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,6 +628,13 @@ func (x *Registration) GetIsRemoval() bool {
 		return x.IsRemoval
 	}
 	return false
+}
+
+func (x *Registration) GetAppliedTimeUnixUs() int64 {
+	if x != nil {
+		return x.AppliedTimeUnixUs
+	}
+	return 0
 }
 
 func (x *Registration) GetRemovedBy() string {
@@ -793,7 +802,7 @@ const file_log_proto_rawDesc = "" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\x12\"\n" +
-	"\fregistration\x18\x03 \x01(\fR\fregistration\"\xe1\x03\n" +
+	"\fregistration\x18\x03 \x01(\fR\fregistration\"\x92\x04\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -812,7 +821,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"seals_cell\x18\r \x01(\bR\tsealsCell\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x0e \x01(\bR\tisRemoval\x12\x1d\n" +
+	"is_removal\x18\x0e \x01(\bR\tisRemoval\x12/\n" +
+	"\x14applied_time_unix_us\x18\x0f \x01(\x03R\x11appliedTimeUnixUs\x12\x1d\n" +
 	"\n" +
 	"removed_by\x18\x1e \x01(\tR\tremovedBy\"|\n" +
 	"\aCommand\x12\x14\n" +

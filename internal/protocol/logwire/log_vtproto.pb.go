@@ -394,6 +394,11 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.AppliedTimeUnixUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTimeUnixUs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IsRemoval {
 		i--
 		if m.IsRemoval {
@@ -804,6 +809,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.IsRemoval {
 		n += 2
+	}
+	if m.AppliedTimeUnixUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTimeUnixUs))
 	}
 	l = len(m.RemovedBy)
 	if l > 0 {
@@ -2050,6 +2058,25 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemoval = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimeUnixUs", wireType)
+			}
+			m.AppliedTimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTimeUnixUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedBy", wireType)
@@ -3573,6 +3600,25 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRemoval = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimeUnixUs", wireType)
+			}
+			m.AppliedTimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTimeUnixUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedBy", wireType)

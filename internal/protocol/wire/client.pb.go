@@ -922,6 +922,9 @@ type ServerHello struct {
 	Credit *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The gateway accepts Request.report_timing.
 	ReportsTiming bool `protobuf:"varint,18,opt,name=reports_timing,json=reportsTiming,proto3" json:"reports_timing,omitempty"`
+	// The cell has so recently heard from its standby members that they cannot have been promoted. Otherwise a new client
+	// asks those among its endpoints.
+	ExcludesPromotion bool `protobuf:"varint,20,opt,name=excludes_promotion,json=excludesPromotion,proto3" json:"excludes_promotion,omitempty"`
 	// Unset until the gateway has one.
 	MemberDirectory *MemberDirectory `protobuf:"bytes,70,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -993,6 +996,13 @@ func (x *ServerHello) GetReportsTiming() bool {
 	return false
 }
 
+func (x *ServerHello) GetExcludesPromotion() bool {
+	if x != nil {
+		return x.ExcludesPromotion
+	}
+	return false
+}
+
 func (x *ServerHello) GetMemberDirectory() *MemberDirectory {
 	if x != nil {
 		return x.MemberDirectory
@@ -1009,8 +1019,8 @@ type MemberDirectory struct {
 	Members           []*MemberAddresses `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Differs between directories with different content.
 	Checksum uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The client and HTTP addresses of the standby members. A client dials them only if it was configured with them, and only
-	// while no member serves.
+	// The client and HTTP addresses of the standby members. A client dials them only if it was configured with them:
+	// while no member serves, and at its start unless ServerHello.excludes_promotion is set.
 	StandbyAddresses     []string `protobuf:"bytes,4,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	StandbyHttpAddresses []string `protobuf:"bytes,5,rep,name=standby_http_addresses,json=standbyHttpAddresses,proto3" json:"standby_http_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1273,8 +1283,10 @@ type GatewayStatus struct {
 	Shedding bool `protobuf:"varint,11,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	// The member is a standby member. Until its promotion it does not serve, and reports cell_id 0.
 	IsStandbyMember bool `protobuf:"varint,20,opt,name=is_standby_member,json=isStandbyMember,proto3" json:"is_standby_member,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cell was formed by a promotion, so a client prefers it to each of ancestor_ids, even if that still serves.
+	IsPromoted    bool `protobuf:"varint,21,opt,name=is_promoted,json=isPromoted,proto3" json:"is_promoted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayStatus) Reset() {
@@ -1387,6 +1399,13 @@ func (x *GatewayStatus) GetShedding() bool {
 func (x *GatewayStatus) GetIsStandbyMember() bool {
 	if x != nil {
 		return x.IsStandbyMember
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetIsPromoted() bool {
+	if x != nil {
+		return x.IsPromoted
 	}
 	return false
 }
@@ -10235,8 +10254,10 @@ type StandbyStatus struct {
 	SealedBy string `protobuf:"bytes,7,opt,name=sealed_by,json=sealedBy,proto3" json:"sealed_by,omitempty"`
 	// A voter with a primary has just reported the same seal, so the move was not cancelled.
 	IsSealConfirmed bool `protobuf:"varint,8,opt,name=is_seal_confirmed,json=isSealConfirmed,proto3" json:"is_seal_confirmed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often an operator has removed a standby member from the cell.
+	RemovalCount  uint64 `protobuf:"varint,9,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -10323,6 +10344,13 @@ func (x *StandbyStatus) GetIsSealConfirmed() bool {
 		return x.IsSealConfirmed
 	}
 	return false
+}
+
+func (x *StandbyStatus) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
 }
 
 type Administer struct {
@@ -11411,13 +11439,14 @@ const file_client_proto_rawDesc = "" +
 	"\fclient.proto\x12\vlockcell.v1\"L\n" +
 	"\vClientHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\"\xb3\x02\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"\xe2\x02\n" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
 	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12%\n" +
-	"\x0ereports_timing\x18\x12 \x01(\bR\rreportsTiming\x12G\n" +
+	"\x0ereports_timing\x18\x12 \x01(\bR\rreportsTiming\x12-\n" +
+	"\x12excludes_promotion\x18\x14 \x01(\bR\x11excludesPromotion\x12G\n" +
 	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\"\xf7\x01\n" +
 	"\x0fMemberDirectory\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
@@ -11437,7 +11466,7 @@ const file_client_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
 	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\x12*\n" +
-	"\x11has_write_backlog\x18\x04 \x01(\bR\x0fhasWriteBacklog\"\xea\x02\n" +
+	"\x11has_write_backlog\x18\x04 \x01(\bR\x0fhasWriteBacklog\"\x8b\x03\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -11453,7 +11482,9 @@ const file_client_proto_rawDesc = "" +
 	"idle_voter\x18\n" +
 	" \x01(\tR\tidleVoter\x12\x1a\n" +
 	"\bshedding\x18\v \x01(\bR\bshedding\x12*\n" +
-	"\x11is_standby_member\x18\x14 \x01(\bR\x0fisStandbyMember\"\xa9\x1c\n" +
+	"\x11is_standby_member\x18\x14 \x01(\bR\x0fisStandbyMember\x12\x1f\n" +
+	"\vis_promoted\x18\x15 \x01(\bR\n" +
+	"isPromoted\"\xa9\x1c\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -12278,7 +12309,7 @@ const file_client_proto_rawDesc = "" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xad\x02\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xd2\x02\n" +
 	"\rStandbyStatus\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12,\n" +
@@ -12288,7 +12319,8 @@ const file_client_proto_rawDesc = "" +
 	"is_settled\x18\x05 \x01(\bR\tisSettled\x12/\n" +
 	"\x14applied_time_unix_us\x18\x06 \x01(\x03R\x11appliedTimeUnixUs\x12\x1b\n" +
 	"\tsealed_by\x18\a \x01(\tR\bsealedBy\x12*\n" +
-	"\x11is_seal_confirmed\x18\b \x01(\bR\x0fisSealConfirmed\"\xab\x02\n" +
+	"\x11is_seal_confirmed\x18\b \x01(\bR\x0fisSealConfirmed\x12#\n" +
+	"\rremoval_count\x18\t \x01(\x04R\fremovalCount\"\xab\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +

@@ -107,6 +107,18 @@ func (m *ServerHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.ExcludesPromotion {
+		i--
+		if m.ExcludesPromotion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReportsTiming {
 		i--
 		if m.ReportsTiming {
@@ -399,6 +411,18 @@ func (m *GatewayStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPromoted {
+		i--
+		if m.IsPromoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsStandbyMember {
 		i--
@@ -8844,6 +8868,11 @@ func (m *StandbyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsSealConfirmed {
 		i--
 		if m.IsSealConfirmed {
@@ -9911,6 +9940,9 @@ func (m *ServerHello) SizeVT() (n int) {
 	if m.ReportsTiming {
 		n += 3
 	}
+	if m.ExcludesPromotion {
+		n += 3
+	}
 	if m.MemberDirectory != nil {
 		l = m.MemberDirectory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10049,6 +10081,9 @@ func (m *GatewayStatus) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsStandbyMember {
+		n += 3
+	}
+	if m.IsPromoted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13700,6 +13735,9 @@ func (m *StandbyStatus) SizeVT() (n int) {
 	if m.IsSealConfirmed {
 		n += 2
 	}
+	if m.RemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14369,6 +14407,26 @@ func (m *ServerHello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsTiming = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesPromotion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesPromotion = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberDirectory", wireType)
@@ -15299,6 +15357,26 @@ func (m *GatewayStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStandbyMember = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPromoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPromoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35076,6 +35154,25 @@ func (m *StandbyStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealConfirmed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37838,6 +37935,26 @@ func (m *ServerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsTiming = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesPromotion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesPromotion = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberDirectory", wireType)
@@ -38800,6 +38917,26 @@ func (m *GatewayStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStandbyMember = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPromoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPromoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -58957,6 +59094,25 @@ func (m *StandbyStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSealConfirmed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

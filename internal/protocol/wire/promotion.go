@@ -9,6 +9,8 @@ import (
 const (
 	// PromotionSilence is how long a standby member must not have heard of a primary before an unplanned promotion.
 	PromotionSilence = 5 * time.Second
+	// MinPromotionSize is the least number of members of a promotion.
+	MinPromotionSize = 3
 	// UnformedPromotionText is the problem of a member between the step RESTORE and the formation of its cell.
 	UnformedPromotionText = "the member is promoted, but its cell is not formed: repeat `lockcell promote`"
 	// maxReplacedVoterCount exceeds the size of any membership.
@@ -16,7 +18,14 @@ const (
 )
 
 // IsPromotionSize reports whether a promotion may have memberCount members.
-func IsPromotionSize(memberCount int) bool { return memberCount == 3 || memberCount == 5 }
+func IsPromotionSize(memberCount int) bool {
+	return memberCount == MinPromotionSize || memberCount == 5
+}
+
+// Replaces reports whether s, which may be nil, is the status of a promoted descendant of the cell cellID.
+func (s *GatewayStatus) Replaces(cellID uint64) bool {
+	return s.GetIsPromoted() && slices.Contains(s.AncestorIds, cellID)
+}
 
 // HasMembersOf reports whether p and other replace the same cell by the same members. Either may be nil.
 func (p *Promotion) HasMembersOf(other *Promotion) bool {

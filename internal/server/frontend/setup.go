@@ -106,7 +106,7 @@ func (s *Service) referClient(socket net.Conn) {
 	hello := s.GetHello()
 	_ = framing.Write(socket, &wire.ServerHello{ // The client may have disconnected.
 		ProtocolVersion: wire.ProtocolVersion, Error: s.newVoterLimitError(),
-		Status: hello.Status, MemberDirectory: hello.MemberDirectory,
+		Status: hello.Status, MemberDirectory: hello.MemberDirectory, ExcludesPromotion: hello.ExcludesPromotion,
 	})
 }
 

@@ -11,7 +11,7 @@ from ._distance import NEAR, estimate_distance
 from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import FailedPreconditionError, LockcellError
 from ._http import ProtocolError
-from ._lineage import Lineage
+from ._lineage import Lineage, replaces_cell
 from ._models import Json
 from ._mutexes import create_mutex
 from ._runtime import Event, Runtime
@@ -55,14 +55,19 @@ class Discovery:
             raise ConnectionRefusedError(
                 "the replica belongs to no cell yet; a new cell needs 'lockcell init'"
             )
-        mismatch = f"it belongs to cell {cell_id}, expected cell {previous_id}"
         if previous_id is None:
-            await self._check_first_cell(endpoint, identity, timeout)
-        elif cell_id != previous_id and not await self._is_replacement(endpoint, identity, timeout):
-            raise ConnectionRefusedError(mismatch)
+            self._adopt_cell(await self._select_first_cell(endpoint, identity, timeout), previous_id)
+        elif cell_id == previous_id or await self._is_replacement(endpoint, identity, timeout):
+            self._adopt_cell(identity, previous_id)
+        if cell_id != self.cell_id:
+            raise ConnectionRefusedError(f"it belongs to cell {cell_id}, expected cell {self.cell_id}")
+
+    def _adopt_cell(self, identity: Json, previous_id: str | None) -> None:
+        """Use the cell of `identity`, unless another thread has adopted a third cell since `previous_id`."""
+        cell_id = identity["cell_id"]
         with self._mutex:
-            if self.cell_id not in (previous_id, cell_id):  # Another thread has adopted a cell meanwhile.
-                raise ConnectionRefusedError(mismatch)
+            if self.cell_id not in (previous_id, cell_id):
+                return
             is_replaced = self.cell_id not in (None, cell_id)
             self._lineage = self._lineage.add_identity(identity)
         for other in self.configured:
@@ -73,27 +78,40 @@ class Discovery:
                 other.disconnect()
             self._learned_by_name = {}
 
-    async def _check_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> None:
-        """Raise if a configured endpoint belongs to another cell than that of `identity`."""
-        skipped = {answered.address, *identity.get("standby_addresses", ())}
+    async def _select_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> Json:
+        """Return `identity`, or that of its promoted successor. Raise if an endpoint has any other cell."""
+        skipped = {answered.address}
+        if identity.get("excludes_promotion"):
+            skipped |= set(identity.get("standby_addresses", ()))
         if self._options.get_ssl_context and identity.get("ready"):
             # Only a holder of the cell's certificates can answer at a member's address.
             skipped |= {member.get("http_address") for member in identity["members"]}
         others = [other for other in self.configured if other.address not in skipped]
-        for other, answer in (await _survey_endpoints(self._options.runtime, others, timeout)).items():
-            if answer["cell_id"] != identity["cell_id"]:
+        answers = await _survey_endpoints(self._options.runtime, others, timeout)
+        for other, answer in answers.items():
+            other.is_standby_member = False
+            if replaces_cell(answer, identity["cell_id"]):
+                answered, identity = other, answer
+        for other, answer in answers.items():
+            if answer["cell_id"] != identity["cell_id"] and not replaces_cell(identity, answer["cell_id"]):
                 raise FailedPreconditionError(
                     f"the endpoints belong to different cells: {answered.address} to {identity['cell_id']} "
                     f"and {other.address} to {answer['cell_id']}; list the endpoints of only one"
                 )
+        return identity
 
     async def _is_replacement(self, answered: Endpoint, identity: Json, timeout: float) -> bool:
-        """Return whether `identity` is that of the only successor of the client's cell, which is gone."""
+        """Return whether `identity` is that of the only successor of the client's cell.
+
+        After a restore, the client's cell must also be gone.
+        """
         lineage = self._lineage
         if not (answered in self.configured and identity.get("ready") and lineage.is_succeeded_by(identity)):
             return False
         others = [other for other in self._list_endpoints() if other is not answered]
         for other, answer in (await _survey_endpoints(self._options.runtime, others, timeout)).items():
+            if replaces_cell(identity, answer["cell_id"]):
+                continue
             is_configured = other in self.configured
             if answer["cell_id"] == lineage.cell_id:
                 # A gateway-only or removed member can keep running, without serving, after a restore.

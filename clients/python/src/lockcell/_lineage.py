@@ -28,5 +28,10 @@ class Lineage:
         return Lineage(identity["cell_id"], _get_ids(identity), former_ids | self.own_ids)
 
 
+def replaces_cell(identity: Json, cell_id: str | None) -> bool:
+    """Return whether `identity` is that of a promoted descendant of the cell `cell_id`."""
+    return bool(identity.get("promoted")) and cell_id in identity["ancestor_ids"]
+
+
 def _get_ids(identity: Json) -> frozenset[str]:
     return frozenset([identity["cell_id"], *identity.get("alias_ids", ())])

@@ -25,6 +25,10 @@ const (
 	Lease = 20 * time.Second
 	// RenewalInterval is the longest time between two registrations of a running subscriber.
 	RenewalInterval = Lease / 5
+	// StandbyRenewalInterval replaces it for a standby member, so that its absence shows before it can be promoted.
+	StandbyRenewalInterval = wire.PromotionSilence / 5
+	// maxStandbyAge leaves the rest of wire.PromotionSilence to the lag of the member that reads the registrations.
+	maxStandbyAge = 3 * StandbyRenewalInterval
 	// MaxSubscriberCount bounds the registrations. A further subscriber follows the log, but no client learns of it.
 	MaxSubscriberCount = 256
 	// maxExtraStandbyCount keeps the gateways from using up the room of the standby members.
@@ -58,12 +62,17 @@ type Listing struct {
 	Version     uint64
 	Subscribers []Subscriber
 	txn.SubscriberSummary
+	// standbyTimesUnixUs has the AppliedTimeUnixUs of each standby member, in ascending order.
+	standbyTimesUnixUs []int64
 }
 
 func newListing(version uint64, subscribers []Subscriber) *Listing {
 	listing := &Listing{Version: version, Subscribers: subscribers}
 	for _, s := range subscribers {
-		listing.StandbyCount += codec.EncodeBool(s.IsStandby)
+		if s.IsStandby {
+			listing.StandbyCount++
+			listing.standbyTimesUnixUs = append(listing.standbyTimesUnixUs, s.AppliedTimeUnixUs)
+		}
 		if listing.OldestSubscriber == "" || s.SupportedStateFormat < listing.SubscriberFormat {
 			listing.OldestSubscriber, listing.SubscriberFormat = s.Name, s.SupportedStateFormat
 		}
@@ -71,7 +80,15 @@ func newListing(version uint64, subscribers []Subscriber) *Listing {
 			listing.SealedBy = s.Name
 		}
 	}
+	slices.Sort(listing.standbyTimesUnixUs)
 	return listing
+}
+
+// ExcludesPromotion reports whether too few of the registered standby members are absent for a promotion.
+// timeUnixUs is that of the latest entry. Unlike the lease clock, it also advances while the cell is stopped.
+func (l *Listing) ExcludesPromotion(timeUnixUs int64) bool {
+	absentCount, _ := slices.BinarySearch(l.standbyTimesUnixUs, timeUnixUs-maxStandbyAge.Microseconds())
+	return l.SealedBy == "" && absentCount < wire.MinPromotionSize
 }
 
 // HasStandby reports whether name is that of a standby member.

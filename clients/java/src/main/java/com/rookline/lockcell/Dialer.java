@@ -9,12 +9,13 @@ import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 
@@ -165,53 +166,82 @@ final class Dialer {
     if (identity.cellId().equals(expectedId)) {
       return CompletableFuture.completedFuture(null);
     }
+    return verifySuccessor(answered, identity, expectedId);
+  }
+
+  private CompletableFuture<Void> verifySuccessor(Endpoint answered, Identity identity, String expectedId) {
     IOException mismatch = new IOException("it belongs to cell " + identity.cellId() + ", expected cell " + expectedId);
     if (!answered.isConfigured || !identity.ready() || !lineage.isSucceededBy(identity)) {
       return CompletableFuture.failedFuture(mismatch);
     }
-    return survey(directory.listAll(), other -> other != answered, (other, answer) -> {
-      // A gateway-only or removed member can keep running, without serving, after a restore.
-      boolean isOwnCellAlive =
-          answer.cellId().equals(expectedId) && (other.isConfigured || answer.ready() || answer.mayBeVoter());
-      boolean isSecondSuccessor =
-          other.isConfigured && !answer.cellId().equals(identity.cellId()) && lineage.isSucceededBy(answer);
-      if (isOwnCellAlive || isSecondSuccessor) {
-        throw new CompletionException(mismatch);
-      }
-    });
+    return survey(directory.listAll(), other -> other != answered, List.of()).thenAccept(answers ->
+        answers.forEach((other, answer) -> {
+          // A gateway-only or removed member can keep running, without serving, after a restore.
+          boolean isOwnCellAlive =
+              answer.cellId().equals(expectedId) && (other.isConfigured || answer.ready() || answer.mayBeVoter());
+          boolean isSecondSuccessor =
+              other.isConfigured && !answer.cellId().equals(identity.cellId()) && lineage.isSucceededBy(answer);
+          if ((isOwnCellAlive || isSecondSuccessor) && !identity.replaces(answer)) {
+            throw new CompletionException(mismatch);
+          }
+        }));
   }
 
+  /** If a promotion has replaced the cell of {@code identity}, this adopts the successor and fails the dial. */
   private CompletableFuture<Void> verifyFirstCell(Endpoint answered, Identity identity) {
     // Only a holder of the cell's certificates can answer at a member's address.
     Predicate<Endpoint> isAdvertised = other -> credentials != null && identity.ready()
         && identity.members().stream().anyMatch(member -> other.address.equals(member.httpAddress()));
     Predicate<Endpoint> needsCheck = other -> other != answered && !isAdvertised.test(other)
-        && !identity.standbyAddresses().contains(other.address);
-    return survey(directory.listConfigured(), needsCheck, (other, answer) -> {
-      if (!answer.cellId().equals(identity.cellId())) {
-        throw new FailedPreconditionException("the endpoints belong to different cells: " + answered.address + " to "
-            + identity.cellId() + " and " + other.address + " to " + answer.cellId()
-            + "; list the endpoints of only one");
+        && !(identity.excludesPromotion() && identity.standbyAddresses().contains(other.address));
+    return survey(directory.listConfigured(), needsCheck, identity.standbyAddresses()).thenAccept(answers -> {
+      answers.put(answered, identity);
+      Endpoint selected = answers.keySet().stream()
+          .reduce(answered, (best, other) -> answers.get(other).replaces(answers.get(best)) ? other : best);
+      Identity cell = answers.get(selected);
+      answers.forEach((other, answer) -> {
+        other.isStandbyMember = false;
+        if (!answer.cellId().equals(cell.cellId()) && !cell.replaces(answer)) {
+          throw new FailedPreconditionException("the endpoints belong to different cells: " + selected.address + " to "
+              + cell.cellId() + " and " + other.address + " to " + answer.cellId()
+              + "; list the endpoints of only one");
+        }
+      });
+      if (selected != answered) {
+        lineage.adopt(cell);
+        throw new CompletionException(new IOException("the promoted cell " + cell.cellId() + " has replaced its cell"));
       }
     });
   }
 
-  /** Passes the identity of each endpoint that has a cell to {@code check}. It opens one connection at a time. */
-  private CompletableFuture<Void> survey(
-      List<Endpoint> endpoints, Predicate<Endpoint> filter, BiConsumer<Endpoint, Identity> check) {
+  /**
+   * Returns the identity of each endpoint that has a cell. It opens one connection at a time, besides those to
+   * {@code standbyAddresses}, so that an unreachable region costs one timeout.
+   */
+  private CompletableFuture<Map<Endpoint, Identity>> survey(
+      List<Endpoint> endpoints, Predicate<Endpoint> filter, List<String> standbyAddresses) {
+    Map<Endpoint, Identity> answers = new LinkedHashMap<>();
     CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> standbys = chain;
     for (Endpoint endpoint : endpoints.stream().filter(filter).toList()) {
-      chain = chain.thenCompose(ignored -> open(endpoint, SURVEY_TIMEOUT).exceptionally(unreachable -> null))
-          .thenAccept(connection -> {
-            if (connection == null) {
-              return;
-            }
-            connection.close(new IOException("the survey has ended"));
-            if (connection.identity.cellId() != null) {
-              check.accept(endpoint, connection.identity);
-            }
-          });
+      if (standbyAddresses.contains(endpoint.address)) {
+        standbys = CompletableFuture.allOf(standbys, askEndpoint(endpoint, answers));
+      } else {
+        chain = chain.thenCompose(ignored -> askEndpoint(endpoint, answers));
+      }
     }
-    return chain;
+    return CompletableFuture.allOf(chain, standbys).thenApply(ignored -> answers);
+  }
+
+  private CompletableFuture<Void> askEndpoint(Endpoint endpoint, Map<Endpoint, Identity> answers) {
+    return open(endpoint, SURVEY_TIMEOUT).exceptionally(unreachable -> null).thenAccept(connection -> {
+      if (connection == null) {
+        return;
+      }
+      connection.close(new IOException("the survey has ended"));
+      if (connection.identity.cellId() != null) {
+        answers.put(endpoint, connection.identity);
+      }
+    });
   }
 }

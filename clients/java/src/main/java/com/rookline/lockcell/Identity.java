@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** The body of /v1/discovery. {@code cellId} is null on a standby member and on a replica without a cell. */
 record Identity(
     String name, String cellId, List<String> aliasIds, List<String> ancestorIds, boolean ready, List<Member> members,
-    boolean standby, List<String> standbyAddresses) {
+    boolean standby, List<String> standbyAddresses, boolean promoted, boolean excludesPromotion) {
 
   /** A member of the cell. {@code httpAddress} and {@code zone} may be null. */
   record Member(String name, String httpAddress, boolean gatewayOnly, String zone) {}
@@ -22,6 +22,11 @@ record Identity(
   /** Returns the cell ID and its aliases. */
   List<String> listIds() {
     return Stream.concat(Stream.of(cellId), aliasIds.stream()).toList();
+  }
+
+  /** Returns whether this cell is a promoted descendant of that of {@code other}. */
+  boolean replaces(Identity other) {
+    return promoted && ancestorIds.contains(other.cellId);
   }
 
   boolean mayBeVoter() {

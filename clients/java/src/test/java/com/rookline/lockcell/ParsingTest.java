@@ -38,11 +38,11 @@ final class ParsingTest {
 
   @Test
   void clientNeverReturnsToAnEarlierCell() {
-    Identity original = new Identity("r1", "a", List.of("alias"), null, true, null, false, null);
-    Identity restored = new Identity("r1", "b", null, List.of("alias"), true, null, false, null);
+    Identity original = new Identity("r1", "a", List.of("alias"), null, true, null, false, null, false, false);
+    Identity restored = new Identity("r1", "b", null, List.of("alias"), true, null, false, null, false, false);
     Lineage lineage = new Lineage();
     lineage.adopt(original);
-    assertFalse(lineage.isSucceededBy(new Identity("r1", "copy", null, null, true, null, false, null)));
+    assertFalse(lineage.isSucceededBy(new Identity("r1", "copy", null, null, true, null, false, null, false, false)));
     assertTrue(lineage.isSucceededBy(restored));
     lineage.adopt(restored);
     assertFalse(lineage.isSucceededBy(original));

@@ -44,6 +44,9 @@ final class ScriptedCell implements AutoCloseable {
     volatile boolean isSilent;
     volatile boolean isShedding;
     volatile boolean isStandby;
+    /** The standby member is a voter of a promoted cell, of which the other members have not heard. */
+    volatile boolean isPromoted;
+    volatile boolean isReady = true;
     final AtomicInteger dialCount = new AtomicInteger();
     volatile String cellId = "00000000000000aa";
     private String address;
@@ -128,14 +131,19 @@ final class ScriptedCell implements AutoCloseable {
   private Reply findReply(Member member, Http2Headers headers) {
     String target = headers.path().toString();
     if (target.equals("/v1/discovery")) {
+      if (member.isPromoted) {
+        return new Reply(200, Encoding.JSON.toJson(new Identity(
+            member.name, "00000000000000cc", null, List.of(member.cellId), true, null, false, null, true, false)));
+      }
       if (member.isStandby) {
         return new Reply(200, "{\"name\": \"standby\", \"standby\": true}");
       }
       List<String> standbys = members.stream().filter(each -> each.isStandby).map(each -> each.address).toList();
       List<Identity.Member> listed = members.stream().filter(each -> !each.isStandby)
           .map(each -> new Identity.Member(each.name, each.address, each.isGateway, each.zone)).toList();
-      return new Reply(200,
-          Encoding.JSON.toJson(new Identity(member.name, member.cellId, null, null, true, listed, false, standbys)));
+      boolean excludesPromotion = members.stream().noneMatch(each -> each.isPromoted);
+      return new Reply(200, Encoding.JSON.toJson(new Identity(
+          member.name, member.cellId, null, null, member.isReady, listed, false, standbys, false, excludesPromotion)));
     }
     if (target.startsWith("/v1/sessions")) {
       return new Reply(200, "{\"session_id\": \"7\", \"valid_for_ms\": 600000}");

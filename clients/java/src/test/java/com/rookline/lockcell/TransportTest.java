@@ -2,6 +2,7 @@ package com.rookline.lockcell;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -129,6 +130,35 @@ final class TransportTest {
       int dialCount = standby.dialCount.get();
       Thread.sleep(4000); // The client looks for a second connection within 3 s.
       assertEquals(dialCount, standby.dialCount.get());
+    }
+  }
+
+  @Test
+  void newClientThatReachesBothCellsUsesThePromotedOne() throws Exception {
+    cell.addVoters(3);
+    ScriptedCell.Member promoted = cell.addMember("", false);
+    promoted.isStandby = true;
+    promoted.isPromoted = true;
+    for (int index = 0; index < 10; index++) {
+      long start = Clock.now();
+      try (Client client = cell.configureClient().build()) {
+        // A client cannot notice a cell that answers later than 0.7 s, as during a stall of the machine.
+        assertTrue(findServingMember(client) == promoted || Clock.now() - start > 700 * Clock.MILLISECOND);
+      }
+    }
+  }
+
+  @Test
+  void clientFollowsAPromotionAlthoughAReplacedVoterAnswers() throws Exception {
+    ScriptedCell.Member voter = cell.addMember("", false);
+    ScriptedCell.Member standby = cell.addMember("", false);
+    standby.isStandby = true;
+    try (Client client = cell.configureClient().build()) {
+      findServingMember(client);
+      voter.isReady = false;
+      cell.script = request -> request.member() == voter ? ScriptedCell.UNAVAILABLE : ScriptedCell.FILE;
+      standby.isPromoted = true;
+      assertSame(standby, findServingMember(client));
     }
   }
 
