@@ -98,7 +98,11 @@ func (s *server) addSubscribers(status *wire.ReplicaStatus) {
 	if machine == nil || len(status.Members) == 0 {
 		return
 	}
-	for _, listed := range machine.GetSubscribers().Subscribers {
+	listing := machine.GetSubscribers()
+	if status.Standby != nil {
+		status.Standby.RemovalCount = listing.StandbyRemovalCount
+	}
+	for _, listed := range listing.Subscribers {
 		index := slices.IndexFunc(status.Members, func(m *wire.MemberStatus) bool { return m.Name == listed.Name })
 		if index >= 0 && status.Members[index].GatewayOnly {
 			status.Members[index].Parent, status.Members[index].LagMs = listed.Parent, listed.LagMs

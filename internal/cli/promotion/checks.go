@@ -1,6 +1,7 @@
 package promotion
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -49,14 +50,47 @@ func (r *run) checkMembers(members []member) (*wire.Promotion, error) {
 			"you are sure that they will not be promoted",
 			len(members), len(members)+len(omitted), strings.Join(omitted, ", "), first.Generation)
 	}
-	_, _, err := generation.Choose(generation.Proposal{
-		TimeUnixUs: uint64(max(time.Now().UnixMicro(), 0)), EarlierGeneration: first.Generation,
-		MinGeneration: r.MinGeneration, IsRestored: true,
-	})
-	if err != nil && r.MinGeneration > first.Generation+1 { // Otherwise `init --floor` can lift the limit afterwards.
-		return nil, refuse("--after-generation is too high: %w", err)
+	if err := r.checkGeneration(members, plan); err != nil {
+		return nil, err
 	}
 	return plan, nil
+}
+
+// checkGeneration refuses a generation that could equal that of another promotion, or exceeds the limit.
+func (r *run) checkGeneration(members []member, plan *wire.Promotion) error {
+	newest := slices.MaxFunc(members, func(a, b member) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	if newest.StateFormat < wire.StateFormat6 && !r.IsPlanned && r.MinGeneration == 0 {
+		return refuse("the cell has state format %d, which does not record its standby members; add "+
+			"--after-generation with the generation of the latest promoted cell, or with %d if there is none",
+			newest.StateFormat, newest.Generation)
+	}
+	minGeneration := r.selectMinGeneration(newest, plan)
+	_, _, err := generation.Choose(generation.Proposal{
+		TimeUnixUs: uint64(max(time.Now().UnixMicro(), 0)), EarlierGeneration: newest.Generation,
+		MinGeneration: minGeneration, IsRestored: true,
+	})
+	switch {
+	case err == nil || minGeneration <= newest.Generation+1: // `init --floor` can lift the limit afterwards.
+		return nil
+	case r.MinGeneration != 0:
+		return refuse("--after-generation is too high: %w", err)
+	default:
+		return refuse("too many standby members were removed to outrank all of them; add --after-generation with "+
+			"the generation of the latest cell that exists: %w", err)
+	}
+}
+
+// selectMinGeneration returns 0 unless the next generation is too low. source has the state that plan promotes.
+//
+// Members that were cut off do not know of their removal or of added members, so they can be promoted too. Their state
+// is older, and thus has fewer removed and omitted members. Skipping a generation for each, from the third on, makes
+// the promotion of the newer state outrank theirs.
+func (r *run) selectMinGeneration(source member, plan *wire.Promotion) uint64 {
+	otherCount := source.Standby.GetRemovalCount() + uint64(len(listOmittedStandbys([]member{source}, plan)))
+	if r.MinGeneration != 0 || otherCount < wire.MinPromotionSize {
+		return r.MinGeneration
+	}
+	return source.Generation + 2 + otherCount - wire.MinPromotionSize
 }
 
 // listOmittedStandbys returns the names of the standby members that any of members knows, and that plan lacks.
@@ -181,7 +215,7 @@ func checkAgreement(members []member) error {
 func (r *run) describeFinalState(plan *wire.Promotion, members []member) {
 	first := members[0]
 	plan.Index, plan.StateChecksum, plan.Revision = first.AppliedIndex, first.StateChecksum, first.Revision
-	plan.TimeUnixUs, plan.MinGeneration = first.Standby.AppliedTimeUnixUs, r.MinGeneration
+	plan.TimeUnixUs, plan.MinGeneration = first.Standby.AppliedTimeUnixUs, r.selectMinGeneration(first, plan)
 	plan.GrantDelayMs = uint32(r.GrantDelay.Milliseconds())
 	voterByName := map[string]*wire.PeerAddress{}
 	for _, m := range members {

@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
@@ -229,23 +228,50 @@ func TestUnplannedPromotionNeedsAMajorityOfTheStandbysOrAGeneration(t *testing.T
 	})
 }
 
-func TestPromotionsOfRemovedAndOfRegisteredStandbysAreOrdered(t *testing.T) {
+// The first three standby members are stopped, so they learn of neither their removal nor the added ones.
+func TestPromotionOfCurrentStandbysOutranksThatOfOutdatedOnes(t *testing.T) {
+	for name, change := range map[string]struct{ removedCount, addedCount int }{
+		"replaced": {3, 3}, "outnumbered": {0, 5}, "both": {1, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCell(t, func(f *fixture) {
+				outdated := f.Standbys[:3]
+				time.Sleep(time.Second) // Each member applies the registrations of the others.
+				stopAll(outdated)
+				for _, standby := range outdated[:change.removedCount] {
+					_, err := f.writer.RemoveMember(celltest.NewContext(f.t), standby.Name)
+					require.NoError(f.t, err)
+				}
+				for range change.addedCount {
+					f.AddStandby().Start()
+				}
+				current := f.Standbys[3:]
+				f.waitUntilReady(current...)
+				stopAll(f.Replicas)
+				f.cutOff(outdated, current)
+				startAll(outdated)
+				require.EqualValues(f.t, 1, f.promote(f.newOptions(outdated)).Generation)
+				require.EqualValues(f.t, 2, f.promote(f.newOptions(current)).Generation)
+			})
+		})
+	}
+}
+
+func TestPromotionBeforeTheUpgradeNeedsAGeneration(t *testing.T) {
 	runWithCell(t, func(f *fixture) {
-		removed := f.Standbys[:3]
-		stopAll(removed)
-		for _, standby := range removed {
-			_, err := f.writer.RemoveMember(celltest.NewContext(f.t), standby.Name)
-			require.NoError(f.t, err)
-		}
-		for range 3 {
-			f.AddStandby().Start()
-		}
-		f.waitUntilReady(f.Standbys[3:]...)
 		stopAll(f.Replicas)
-		startAll(removed)
-		first := f.promote(f.newOptions(removed))
-		second, err := f.tryPromotion(f.newOptions(f.Standbys[3:]))
-		knownissue.ExpectFailure(f.t, "standby-1", err != nil || second.Status.Generation > first.Generation)
+		options := f.newOptions(f.Standbys)
+		call := options.Call
+		options.Call = func(ctx context.Context, endpoint string, request *wire.Request) (*wire.Response, error) {
+			response, err := call(ctx, endpoint, request)
+			if status := response.GetStatus(); status != nil {
+				status.StateFormat = wire.StateFormat5
+			}
+			return response, err
+		}
+		f.requireRefusal(options, "does not record its standby members")
+		options.MinGeneration = 1
+		require.EqualValues(f.t, 1, f.promote(options).Generation)
 	})
 }
 

@@ -1,6 +1,6 @@
 // Package registry holds the subscribers of the cell. Each one renews its own registration, which expires on the lease
 // clock, so frequent failovers neither drop a running subscriber nor keep one that has vanished. The package touches
-// only the records of codec.KindSubscriber and its two fields of the header. It exists from state format 6 on.
+// only the records of codec.KindSubscriber and its fields of the header. It exists from state format 6 on.
 //
 // The registration of a standby member stays until an operator removes it, so that its absence raises an alert. It can
 // also seal the cell for a planned move; see journal/decisions/standby-members.md.
@@ -62,12 +62,17 @@ type Listing struct {
 	Version     uint64
 	Subscribers []Subscriber
 	txn.SubscriberSummary
+	// StandbyRemovalCount counts the removals of standby members since the cell was formed. Such a member can still
+	// have a state of the cell, and be promoted.
+	StandbyRemovalCount uint64
 	// standbyTimesUnixUs has the AppliedTimeUnixUs of each standby member, in ascending order.
 	standbyTimesUnixUs []int64
 }
 
-func newListing(version uint64, subscribers []Subscriber) *Listing {
-	listing := &Listing{Version: version, Subscribers: subscribers}
+func newListing(header *txn.Header, subscribers []Subscriber) *Listing {
+	listing := &Listing{
+		Version: header.RegistryVersion, Subscribers: subscribers, StandbyRemovalCount: header.StandbyRemovalCount,
+	}
 	for _, s := range subscribers {
 		if s.IsStandby {
 			listing.StandbyCount++
@@ -108,7 +113,7 @@ func NewTable(tx *txn.Txn) *Table { return &Table{tx: tx} }
 // Load reads the stored registrations.
 func (t *Table) Load() error {
 	var loaded []Subscriber
-	defer func() { t.current.Store(newListing(t.tx.Header.RegistryVersion, loaded)) }()
+	defer func() { t.current.Store(newListing(&t.tx.Header, loaded)) }()
 	return t.tx.ScanKind(codec.KindSubscriber, func(key, value []byte, _ codec.RecordHash) error {
 		record := codec.NewDecoder(value)
 		stored := Subscriber{Registration: &logwire.Registration{}, expiresAt: time.Duration(record.ReadNumber())}
@@ -131,6 +136,7 @@ func (t *Table) Register(encoded []byte) {
 		return
 	}
 	if registration.IsRemoval {
+		t.tx.Header.StandbyRemovalCount += codec.EncodeBool(t.GetListing().HasStandby(registration.Name))
 		t.remove(func(s Subscriber) bool { return s.IsStandby && s.Name == registration.Name })
 		return
 	}
@@ -169,7 +175,11 @@ func (t *Table) RemoveExpired() {
 }
 
 // RemoveAll drops the subscribers of the cell from which this one is restored.
-func (t *Table) RemoveAll() { t.remove(func(Subscriber) bool { return true }) }
+func (t *Table) RemoveAll() {
+	t.tx.Header.StandbyRemovalCount = 0
+	t.remove(func(Subscriber) bool { return true })
+	t.current.Store(newListing(&t.tx.Header, nil))
+}
 
 func (t *Table) remove(isSelected func(Subscriber) bool) {
 	subscribers := t.GetListing().Subscribers
@@ -191,7 +201,7 @@ func (t *Table) publish(subscribers []Subscriber, hasNewVersion bool) {
 	header := &t.tx.Header
 	header.SubscriberCount = uint64(len(subscribers))
 	header.RegistryVersion += codec.EncodeBool(hasNewVersion)
-	t.current.Store(newListing(header.RegistryVersion, subscribers))
+	t.current.Store(newListing(header, subscribers))
 }
 
 func buildKey(name string) []byte { return codec.BuildPathKey(nil, codec.KindSubscriber, name) }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestListingNamesTheSubscriberWithTheOldestFormat(t *testing.T) {
-	listing := newListing(1, []Subscriber{
+	listing := newListing(&txn.Header{}, []Subscriber{
 		{Registration: &logwire.Registration{Name: "g1", SupportedStateFormat: 7}},
 		{Registration: &logwire.Registration{Name: "s1", SupportedStateFormat: 6, IsStandby: true}},
 		{Registration: &logwire.Registration{Name: "s2", SupportedStateFormat: 7, IsStandby: true}},

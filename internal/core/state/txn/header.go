@@ -68,8 +68,10 @@ type Header struct {
 type format6Fields struct {
 	// SubscriberCount is the number of registrations, and RegistryVersion is registry.Listing.Version.
 	SubscriberCount, RegistryVersion uint64
-	LockJournal                      LockJournal
-	FileHistory                      FileHistory
+	// StandbyRemovalCount is registry.Listing.StandbyRemovalCount.
+	StandbyRemovalCount uint64
+	LockJournal         LockJournal
+	FileHistory         FileHistory
 }
 
 // format5Fields is zero before the upgrade to format 5.
