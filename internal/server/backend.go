@@ -70,7 +70,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	s.addConditions(status)
 	status.Moves = append(status.Moves, callNode(s, (*node.Node).ListClientMoves)...)
 	status.ConnectionCount = uint32(s.service.Statistics().Connections)
-	status.Version, status.IsSubscriber = version.String(), s.config.Role == RoleGateway
+	status.Version, status.IsSubscriber = version.String(), s.actsAsGateway()
 	return status
 }
 
@@ -83,9 +83,9 @@ func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
 
 // initializeCell forms a cell and waits until this replica is ready in it.
 func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
-	if s.config.Role == RoleGateway || s.getStatus().Role == wire.RoleStandby {
+	if s.actsAsGateway() || s.getStatus().Role == wire.RoleStandby {
 		return wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION,
-			"%q is a %s, which cannot form a cell; pass the voters in --endpoints", s.config.Name, s.config.Role)
+			"%q is no voter, so it cannot form a cell; pass the voters in --endpoints", s.config.Name)
 	}
 	proposal := &peerwire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
 	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))

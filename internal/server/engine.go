@@ -61,11 +61,14 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
 	identity := replica.ReadIdentity(directory)
+	if identity.GetIsFormerMember() && !s.config.startsAsSubscriber() {
+		s.isFormerMember.Store(true)
+	}
 	peers := s.config.Peers
 	open := func() (node.Attach, error) { return e.openVoter(peers, record, confirmations) }
 	if promotedPeers := s.config.findPromotedPeers(identity); promotedPeers != nil {
 		peers = promotedPeers
-	} else if s.config.startsAsSubscriber() || identity.GetMembership() != nil {
+	} else if s.isSelfRegistered() || identity.GetMembership() != nil {
 		open = e.openSubscriber
 	}
 	opened, err := open()

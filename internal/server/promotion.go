@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/subscriber"
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -96,6 +98,15 @@ func (e *engine) receiveSuccessor(successor *peerwire.Genesis) {
 	} else if consensus.IsSuccessor(successor, identity.GetGenesis()) {
 		identity.Successor = successor
 		e.stop(&consensus.AdoptionError{Identity: identity})
+	}
+}
+
+// recordReplacement takes the cause of an engine's stop. A gateway-only member continues as a gateway after a
+// promotion, because the membership of the successor has only its voters.
+func (s *server) recordReplacement(cause error) {
+	replacement, ok := errors.AsType[*subscriber.ReplacementError](cause)
+	if ok && replacement.Successor.Promotion != nil && !s.config.startsAsSubscriber() {
+		s.isFormerMember.Store(true)
 	}
 }
 

@@ -61,6 +61,8 @@ type server struct {
 	retiring atomic.Bool
 	// isReplaced is set on a voter that has stopped for good, because a promoted cell has replaced its own.
 	isReplaced atomic.Bool
+	// isFormerMember is peerwire.Identity.IsFormerMember. It outlasts a data directory that is set aside.
+	isFormerMember atomic.Bool
 
 	// engine is nil while none runs; engineProblem then says why.
 	engine        atomic.Pointer[engine]

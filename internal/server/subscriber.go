@@ -20,6 +20,14 @@ const (
 	unknownSpaceSpoolBytes = 1 << 30
 )
 
+// isSelfRegistered reports whether the process is a subscriber that no membership lists.
+func (s *server) isSelfRegistered() bool {
+	return s.config.startsAsSubscriber() || s.isFormerMember.Load()
+}
+
+// actsAsGateway reports whether the process behaves as with --role gateway.
+func (s *server) actsAsGateway() bool { return s.config.Role == RoleGateway || s.isFormerMember.Load() }
+
 // openSubscriber starts the core of a gateway or of a standby member.
 func (e *engine) openSubscriber() (node.Attach, error) {
 	s := e.server
@@ -33,19 +41,20 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 		}
 	}
 	return node.OpenSubscriber(e.directory, subscriber.Options{
-		Name:          config.Name,
-		Zone:          config.Zone,
-		Voters:        voters,
-		IsMember:      !config.startsAsSubscriber(),
-		IsStandby:     config.Role == RoleStandby,
-		IsRestricted:  config.Credentials.HasGatewayRole(),
-		Timing:        config.Timing,
-		PeerAddress:   config.Peers[config.Name],
-		ClientAddress: addresses.ClientAddress,
-		HTTPAddress:   addresses.HttpAddress,
-		MaxSpoolBytes: cmp.Or(e.directory.MeasureSpace().FreeBytes/spoolSpaceDivisor, unknownSpaceSpoolBytes),
-		Random:        newRandom(),
-		Logger:        s.logger,
+		Name:           config.Name,
+		Zone:           config.Zone,
+		Voters:         voters,
+		IsMember:       !s.isSelfRegistered(),
+		IsFormerMember: s.isFormerMember.Load(),
+		IsStandby:      config.Role == RoleStandby,
+		IsRestricted:   config.Credentials.HasGatewayRole(),
+		Timing:         config.Timing,
+		PeerAddress:    config.Peers[config.Name],
+		ClientAddress:  addresses.ClientAddress,
+		HTTPAddress:    addresses.HttpAddress,
+		MaxSpoolBytes:  cmp.Or(e.directory.MeasureSpace().FreeBytes/spoolSpaceDivisor, unknownSpaceSpoolBytes),
+		Random:         newRandom(),
+		Logger:         s.logger,
 	}, e, config.Environment.ReadClock)
 }
 

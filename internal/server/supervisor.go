@@ -42,6 +42,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 		if err == nil {
 			continue
 		}
+		s.recordReplacement(err)
 		err = datadir.ClassifyReadError(ctx, s.config.DataDirectory, options, err)
 		if replica.IsDataLoss(err) && !errors.Is(err, datadir.ErrReplaced) {
 			// The delay applies here too: a disk that corrupts every write loses each new directory at once.
@@ -55,7 +56,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store(wire.StorageFailedText + ": " + err.Error())
 			if disk.IsFull(err) {
-				if position := s.reclaimSpace(options); !hasStarted && !s.config.startsAsSubscriber() {
+				if position := s.reclaimSpace(options); !hasStarted && !s.isSelfRegistered() {
 					s.startRelaying(options, position)
 				}
 			}

@@ -20,7 +20,6 @@ import (
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
@@ -94,10 +93,29 @@ func TestAddedGatewayFollowsThePromotion(t *testing.T) {
 		_, err := f.writer.AddGatewayOnlyMember(celltest.NewContext(f.t), gateway.Name, gateway.PeerAddress)
 		require.NoError(f.t, err)
 		f.waitUntilReady(gateway)
+		f.putAndReplicate("/file", "content")
+		requireGatewayOf := func(cellID uint64) {
+			f.waitForStatus(gateway, func(s *wire.ReplicaStatus) bool { return s.Ready && s.CellId == cellID })
+			celltest.RequireContent(f.t, f.NewClient(gateway.ClientAddress), "/file", "content")
+		}
 		cellID := f.promote(f.newPlannedOptions(f.Standbys)).CellId
-		time.Sleep(10 * time.Second)
-		status := f.getStatus(gateway)
-		knownissue.ExpectFailure(f.t, "standby-3", status.Ready && status.CellId == cellID)
+		requireGatewayOf(cellID)
+		gateway.Stop()
+		gateway.Start()
+		requireGatewayOf(cellID)
+		f.waitForStatus(f.Standbys[0], func(s *wire.ReplicaStatus) bool {
+			return slices.ContainsFunc(s.Members, func(m *wire.MemberStatus) bool {
+				return m.Name == gateway.Name && m.IsSelfRegistered && m.CaughtUp
+			})
+		})
+
+		for _, voter := range f.Replicas {
+			f.waitForStatus(voter, hasRole(wire.RoleReplaced))
+			f.restartAsStandby(voter)
+		}
+		f.waitUntilReady(f.Replicas...)
+		time.Sleep(time.Second) // The gateway learns of the standby members.
+		requireGatewayOf(f.promote(f.newPlannedOptions(f.Replicas)).CellId)
 	})
 }
 

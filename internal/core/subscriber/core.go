@@ -51,8 +51,10 @@ type Options struct {
 	PeerAddress, ClientAddress, HTTPAddress string
 	// Voters maps names to peer addresses, until a parent has sent the membership.
 	Voters map[string]string
-	// IsMember says that the process has no --role gateway. It requires Identity.membership.
+	// IsMember says that the process is a gateway-only member. It requires Identity.membership.
 	IsMember bool
+	// IsFormerMember is stored as Identity.is_former_member.
+	IsFormerMember bool
 	// IsStandby says that the subscriber serves no client and has no child.
 	IsStandby bool
 	// IsRestricted says that the process has a gateway certificate. Only then does it use others that have one.

@@ -24,7 +24,8 @@ const maxDelayHeartbeats = 3
 func Open(
 	disk replica.Disk, options Options, effects Effects, getTime func() time.Duration,
 ) (*Core, *state.Machine, error) {
-	identity, err := replica.LoadIdentity(disk, &peerwire.Identity{Name: options.Name, IsSubscriber: true})
+	initial := &peerwire.Identity{Name: options.Name, IsSubscriber: true, IsFormerMember: options.IsFormerMember}
+	identity, err := replica.LoadIdentity(disk, initial)
 	if err != nil {
 		return nil, nil, err
 	}

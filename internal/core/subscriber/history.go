@@ -31,7 +31,7 @@ func (c *Core) ReceiveGenesis(peer string, genesis *peerwire.Genesis) {
 	case genesis.CellId == own.GetCellId(), c.IsFrozen() && genesis.CellId != c.identity.Promotion.CellId:
 	case own == nil && genesis.Generation >= c.minGeneration:
 		identity := &peerwire.Identity{Name: c.identity.Name, IsSubscriber: true, Genesis: genesis}
-		identity.Promotion = c.identity.Promotion
+		identity.Promotion, identity.IsFormerMember = c.identity.Promotion, c.identity.IsFormerMember
 		c.stop(&consensus.AdoptionError{Identity: identity})
 	case consensus.IsSuccessor(genesis, own):
 		class := consensus.ErrLogConflict

@@ -3844,9 +3844,11 @@ type Identity struct {
 	// Set on a standby member from the step FREEZE until it belongs to the new cell.
 	Promotion *wire.Promotion `protobuf:"bytes,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// The cell that has replaced that of this voter, which never serves again.
-	Successor     *Genesis `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Successor *Genesis `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The process was a gateway-only member of a cell that a promotion has replaced. It acts as with --role gateway.
+	IsFormerMember bool `protobuf:"varint,9,opt,name=is_former_member,json=isFormerMember,proto3" json:"is_former_member,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -3933,6 +3935,13 @@ func (x *Identity) GetSuccessor() *Genesis {
 		return x.Successor
 	}
 	return nil
+}
+
+func (x *Identity) GetIsFormerMember() bool {
+	if x != nil {
+		return x.IsFormerMember
+	}
+	return false
 }
 
 // Dispute records that a voter reported other state checksums for the entries from first_index to last_index.
@@ -4386,7 +4395,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
 	"generation\x124\n" +
-	"\tpromotion\x18\f \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\xe1\x02\n" +
+	"\tpromotion\x18\f \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\"\x8b\x03\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
@@ -4397,7 +4406,8 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x124\n" +
 	"\tpromotion\x18\a \x01(\v2\x16.lockcell.v1.PromotionR\tpromotion\x122\n" +
-	"\tsuccessor\x18\b \x01(\v2\x14.lockcell.v1.GenesisR\tsuccessor\"\x82\x01\n" +
+	"\tsuccessor\x18\b \x01(\v2\x14.lockcell.v1.GenesisR\tsuccessor\x12(\n" +
+	"\x10is_former_member\x18\t \x01(\bR\x0eisFormerMember\"\x82\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
