@@ -131,6 +131,9 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [reports-8: the format upgrade trusted an old report](reports-8-upgrade-trusts-old-report.md)
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](runbooks-3-backup-save-blames-the-cell.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](space-2-paused-save-blocks-others.md)
+- [standby-1: two sets of standby members formed cells of one generation](standby-1-two-promotions-share-a-generation.md)
+- [standby-2: a new client wrote to the cell that a promotion had replaced](standby-2-new-client-uses-the-replaced-cell.md)
+- [standby-3: an added gateway-only member did not follow a promotion](standby-3-added-gateway-does-not-follow.md)
 - [upgrades-2: the removal of the last voter of an earlier release started the upgrade too early](upgrades-2-removal-starts-the-upgrade-early.md)
 - [upgrades-3: `backup restore` refused the extracts of one cell's survivors](upgrades-3-survivors-appear-unrelated.md)
 

@@ -34,17 +34,12 @@ the old voters deleted the lost writes. Now the step Initialize decides: without
 unplanned and has the full grant delay. A replaced voter also compares its own last revision with the promoted one before it gives up its data.
 
 Only the first of two planned promotions gets the seal. An unplanned one needs more than half of the registered standby members. A generation derived from the
-members' names was rejected: it orders two cells, but not by the time of their promotion. Sets that do not know each other remain (standby-1).
+members' names was rejected: it orders two cells, but not by the time of their promotion. Sets that do not know each other are ordered by [the age of their state](../bugs/standby-1-two-promotions-share-a-generation.md).
 
 If a member loses its disk after the others have taken the step Restore, nobody can send it a snapshot. The refusal then names the steps that form the cell from the others.
 
 A planned move first delayed grants for the longest lease of any session, which was 60 s after one write of a Java or Python client. A sealed state has every
 holder, so only their leases count now. After a loss, any session may have acquired a lock since, so all count.
-
-| Open issue | Why the obvious fix was not made |
-|---|---|
-| standby-2 | A new client would have to wait for the standby members at each start, so a slow one would cost every client time |
-| standby-3 | Such a gateway is an entry of the membership, and a restored cell starts with its voters alone |
 
 ## The old region
 
