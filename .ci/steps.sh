@@ -66,11 +66,10 @@ run_model() {
   model/check.sh
 }
 
-# The step "deterministic" runs seed 1. The seeds of one scenario run in parallel, and each could accumulate 3 GB of
-# garbage.
+# The seeds of one scenario run in parallel, and each could accumulate 3 GB of garbage.
 run_flow_control() {
   GOMEMLIMIT=$((4 * heavy_job_count))GiB run_go_test -parallel "$heavy_job_count" -run TestFlowControl \
-    ./internal/testing/sim -sim.first 2 -sim.flow-count 7
+    ./internal/testing/sim -sim.flow-count 8
 }
 
 run_deterministic() { test_packages "$deterministic_pattern" '^$'; }

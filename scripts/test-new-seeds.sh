@@ -13,7 +13,7 @@ fi
 echo "To repeat this run: scripts/test-new-seeds.sh $seed_count $first_seed"
 
 exit_status=0
-go test -timeout 0 ./internal/testing/sim -sim.first "$first_seed" -sim.count "$seed_count" || exit_status=1
+go test -timeout 0 -run . ./internal/testing/sim -sim.first "$first_seed" -sim.count "$seed_count" || exit_status=1
 go test ./internal/clientcore -fleet.seed "$first_seed" || exit_status=1
 go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/pgregory.net\/rapid/ { print $1 }' |
   RAPID_SEED=$first_seed xargs go test -count 1 || exit_status=1

@@ -65,8 +65,8 @@ var flowScenarios = []flowScenario{
 }
 
 func TestFlowControl(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the scenarios are long, and run on one goroutine")
+	if testing.Short() || flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("it needs -run TestFlowControl, because the package would exceed the default timeout on two cores")
 	}
 	for _, scenario := range flowScenarios {
 		t.Run(scenario.name, func(t *testing.T) {
