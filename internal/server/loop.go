@@ -61,6 +61,7 @@ func (l *nodeLoop) run(ctx context.Context) {
 		timeout = s.service.FinishRound(n.IsPaced())
 		timeout = min(timeout, l.wakeup-readClock())
 	}
+	s.scheduler.Close()
 	close(s.loopEnded)
 }
 

@@ -67,7 +67,7 @@ func (t *Task) runOnce(isInline bool) (needsRound bool) {
 
 func (t *Task) tryFinish() bool { return t.state.CompareAndSwap(stateRunning, stateIdle) }
 
-// Scheduler runs the tasks of one loop. Start and RunInline belong to that loop.
+// Scheduler runs the tasks of one loop. Start, RunInline and Close belong to that loop.
 type Scheduler struct {
 	wakeLoop func()
 	inline   []*Task
@@ -76,12 +76,20 @@ type Scheduler struct {
 	currentRun atomic.Uint64
 	// hasRun is signalled at each inline run.
 	hasRun chan struct{}
+	// idleWorkers is unbuffered. Its receivers are the goroutines that have finished a task.
+	idleWorkers chan *Task
+	closed      chan struct{}
 }
 
 // NewScheduler returns a Scheduler whose tasks call wakeLoop to start a round. wakeLoop must not block.
 func NewScheduler(wakeLoop func()) *Scheduler {
-	return &Scheduler{wakeLoop: wakeLoop, hasRun: make(chan struct{}, 1)}
+	return &Scheduler{
+		wakeLoop: wakeLoop, hasRun: make(chan struct{}, 1), idleWorkers: make(chan *Task), closed: make(chan struct{}),
+	}
 }
+
+// Close ends the Scheduler's goroutines once their tasks are finished. It does not wait for them.
+func (s *Scheduler) Close() { close(s.closed) }
 
 // Start ensures that a run of task begins after this call: in RunInline, or on another goroutine.
 func (s *Scheduler) Start(task *Task) {
@@ -91,7 +99,27 @@ func (s *Scheduler) Start(task *Task) {
 	case task.meanDuration <= maxInlineDuration:
 		s.inline = append(s.inline, task)
 	default:
-		go s.runBeside(task)
+		s.handOff(task)
+	}
+}
+
+// handOff prefers an idle goroutine, because a new one would copy its stack several times to grow it.
+func (s *Scheduler) handOff(task *Task) {
+	select {
+	case s.idleWorkers <- task:
+	default:
+		go s.runWorker(task)
+	}
+}
+
+func (s *Scheduler) runWorker(task *Task) {
+	for {
+		s.runBeside(task)
+		select {
+		case task = <-s.idleWorkers:
+		case <-s.closed:
+			return
+		}
 	}
 }
 
@@ -120,7 +148,7 @@ func (s *Scheduler) RunInline() (needsRound bool) {
 
 		needsRound = task.runOnce(true) || needsRound
 		if !task.tryFinish() {
-			go s.runBeside(task)
+			s.handOff(task)
 		}
 		if !s.currentRun.CompareAndSwap(runNumber, 0) {
 			s.wakeLoop()

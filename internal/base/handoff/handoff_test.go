@@ -16,6 +16,7 @@ func TestTaskRunsInlineOnlyWhileItIsShort(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		var wakeupCount atomic.Int64
 		scheduler := NewScheduler(func() { wakeupCount.Add(1) })
+		defer scheduler.Close()
 		durations, results := make(chan time.Duration, 1), make(chan bool, 1)
 		task := &Task{}
 		task.Run = func() bool {
@@ -48,6 +49,7 @@ func TestStalledTaskKeepsItsGoroutineAndLosesNoStart(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		scheduler := NewScheduler(func() {})
+		defer scheduler.Close()
 		released, resumed := make(chan struct{}), make(chan struct{})
 		var stalledRunCount, otherRunCount atomic.Int64
 		stalled := &Task{Run: func() bool {

@@ -68,6 +68,7 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	var goroutines sync.WaitGroup
 	runLoop := func() {
 		g.runLoop(ctx, core)
+		config.Scheduler.Close()
 		goroutines.Done()
 	}
 	goroutines.Add(1)

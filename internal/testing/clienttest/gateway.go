@@ -38,6 +38,7 @@ func (c *Cell) newService() (service *frontend.Service, runLoop func(stopped <-c
 	}, service)
 	return service, func(stopped <-chan struct{}) {
 		defer loopPoller.Close()
+		defer scheduler.Close()
 		go func() {
 			<-stopped
 			loopPoller.Wake()
