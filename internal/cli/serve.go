@@ -53,6 +53,7 @@ func newServeCommand() *cobra.Command {
 			if settings.config.Role == server.RoleGateway { // A slow page fault in a voter could cause an election.
 				memory.RequestHugePages()
 			}
+			go memory.MapProgramWithHugePages()
 			companions := companion.Start(settings.config.Logger)
 			defer companions.Close()
 			settings.config.CrashNotifier = companions

@@ -3,11 +3,14 @@ package memory
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,4 +41,16 @@ func TestLaterAllocationsMayUseHugePages(t *testing.T) {
 	allocation := make([]byte, 32<<20)
 	require.Contains(t, readMappingFlags(t, uintptr(unsafe.Pointer(&allocation[len(allocation)-1]))), "hg")
 	runtime.KeepAlive(allocation)
+}
+
+func TestProgramMappingsHaveOnlyCodeAndConstants(t *testing.T) {
+	MapProgramWithHugePages()
+	isListed := func(address uintptr) bool {
+		return slices.ContainsFunc(listReadOnlyProgramMappings(), func(m *procfs.ProcMap) bool {
+			return m.StartAddr <= address && address < m.EndAddr
+		})
+	}
+	require.True(t, isListed(reflect.ValueOf(RequestHugePages).Pointer()), "code")
+	require.True(t, isListed(uintptr(unsafe.Pointer(unsafe.StringData("constant")))), "constant")
+	require.False(t, isListed(uintptr(unsafe.Pointer(&ReadLimitBytes))), "variable")
 }

@@ -4,3 +4,6 @@ package memory
 
 // RequestHugePages has an effect only on Linux.
 func RequestHugePages() {}
+
+// MapProgramWithHugePages has an effect only on Linux.
+func MapProgramWithHugePages() {}
