@@ -34,6 +34,7 @@ type engine struct {
 	logInbox           mailbox.Mailbox[*raftpb.Message]
 	identityInbox      mailbox.Mailbox[[]byte]
 	subscriberLogInbox mailbox.Mailbox[subscriber.LogWrite]
+	logWakeup          logWakeup
 	space              spaceMonitor
 	// machine belongs to the applier.
 	machine   *state.Machine

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/subscriber"
@@ -18,6 +20,10 @@ const (
 	spoolSpaceDivisor = 4
 	// unknownSpaceSpoolBytes applies on a file system that does not report its free space.
 	unknownSpaceSpoolBytes = 1 << 30
+	// A gateway wakes its log writer once per logWakeupInterval or logWakeupBytes. No request waits for that log, and a
+	// wake-up costs more than the write of a page.
+	logWakeupInterval = 20 * time.Millisecond
+	logWakeupBytes    = 256 << 10
 )
 
 // isSelfRegistered reports whether the process is a subscriber that no membership lists.
@@ -58,8 +64,26 @@ func (e *engine) openSubscriber() (node.Attach, error) {
 	}, e, config.Environment.ReadClock)
 }
 
-// WriteLog implements node.SubscriberWorkers.
-func (e *engine) WriteLog(writes []subscriber.LogWrite) { e.subscriberLogInbox.Put(writes...) }
+// logWakeup is the latest wake-up of a subscriber's log writer. It belongs to the loop.
+type logWakeup struct {
+	at time.Time
+	// laterBytes is the size of the entries that have arrived since then.
+	laterBytes int
+}
+
+// WriteLog implements node.SubscriberWorkers. The last writes before a pause can wait for maintenanceInterval.
+func (e *engine) WriteLog(writes []subscriber.LogWrite) {
+	e.subscriberLogInbox.PutWithoutWakeup(writes...)
+	isDue := e.server.config.Role != RoleGateway || time.Since(e.logWakeup.at) >= logWakeupInterval
+	for _, write := range writes {
+		e.logWakeup.laterBytes += logstream.MeasureEntries(write.Entries...)
+		isDue = isDue || write.RestartAfter != nil
+	}
+	if isDue || e.logWakeup.laterBytes >= logWakeupBytes {
+		e.logWakeup = logWakeup{at: time.Now()}
+		wakeup.Notify(e.subscriberLogInbox.Ready)
+	}
+}
 
 // runSubscriberLogWriter is runLogWriter for a subscriber. A standby member syncs its log in each maintenanceInterval,
 // and after each write while it is frozen.
@@ -85,6 +109,9 @@ func (e *engine) runSubscriberLogWriter() error {
 		case <-e.snapshots.fetched:
 			err = e.awaitInstallation()
 		case <-maintenanceTicker.C:
+			if e.subscriberLogInbox.PutWithoutWakeup() > 0 {
+				wakeup.Notify(e.subscriberLogInbox.Ready)
+			}
 			if isStandby {
 				if err := e.directory.Log().Sync(); err != nil {
 					return err
@@ -93,7 +120,8 @@ func (e *engine) runSubscriberLogWriter() error {
 			isCaughtUp, _ := callReplica(e, core.IsCaughtUp)
 			err = e.maintainDirectory(maintenance{e.getTruncationLimits(), isCaughtUp})
 		case <-e.ctx.Done():
-			return nil
+			// The next start would discard a log that ends before the state.
+			return subscriber.WriteLog(e.directory.Log(), e.subscriberLogInbox.TakeAll(nil))
 		}
 		if err != nil {
 			return err

@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
@@ -226,5 +227,33 @@ func TestGatewayOnlyMemberChangesToTheGatewayRoleWithItsData(t *testing.T) {
 		waitUntilReady(t, member)
 		require.Len(t, listGateways(t, voter), 1)
 		require.Equal(t, 1, strings.Count(member.ReadLog(), "installing a snapshot"))
+	})
+}
+
+// A start discards a log that ends before the state, and the gateway's children could then not catch up from it.
+func TestStoppedGatewayHasStoredEveryAppliedEntry(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		cell.WaitUntilHealthy()
+		gateway := cell.AddGateway()
+		gateway.Start()
+		waitUntilReady(t, gateway)
+		writer, stopped := cell.NewClient(cell.Replicas[0].ClientAddress), make(chan struct{})
+		time.AfterFunc(110*time.Millisecond, func() {
+			defer close(stopped)
+			gateway.Stop()
+		})
+		for isStopped := false; !isStopped; {
+			celltest.PutFile(t, writer, "/file", "content")
+			select {
+			case <-stopped:
+				isStopped = true
+			case <-time.After(time.Millisecond):
+			}
+		}
+		directory, err := datadir.Open(gateway.DataDirectory, gateway.Storage)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, directory.Close()) }()
+		require.GreaterOrEqual(t, directory.Log().LastIndex(), servertest.ReadPosition(t, directory).Index)
 	})
 }
