@@ -90,8 +90,10 @@ func (b *writeBehindBatch) SetWithSuffix(key, value []byte, suffix Suffix) {
 const (
 	// suffixesPerPrefetch suffixes are read from the disk concurrently.
 	suffixesPerPrefetch = 64
-	// Records that take longer than this were not all in the page cache. Until then a prefetch only costs system calls.
+	// Reads that take longer than this were not all in the page cache. Until then a prefetch only costs system calls.
 	maxCachedBatchDuration = 2 * time.Millisecond
+	// prefetchedBatchesPerMiss batches are prefetched after such reads.
+	prefetchedBatchesPerMiss = 64
 )
 
 // suffixResolver passes the records of a flush to writer, in order, with their suffixes.
@@ -102,8 +104,8 @@ type suffixResolver struct {
 	pending []record
 	keys    [][]byte
 	value   []byte
-	// needsPrefetch holds for the rest of the flush once it is set.
-	needsPrefetch bool
+	// prefetchedBatchCount is the number of following batches that need a prefetch.
+	prefetchedBatchCount int
 }
 
 func (s *suffixResolver) addRecord(r record) {
@@ -122,18 +124,23 @@ func (s *suffixResolver) addRecord(r record) {
 }
 
 func (s *suffixResolver) writePending() {
-	if s.needsPrefetch {
+	if s.prefetchedBatchCount > 0 {
+		s.prefetchedBatchCount--
 		s.base.Prefetch(s.keys)
 	}
-	startedAt := time.Now()
+	var totalDuration, maxDuration time.Duration
 	for _, r := range s.pending {
 		if r.isDeferred {
 			prefix, suffix := r.decodeSuffix()
+			startedAt := time.Now()
 			s.value = suffix.appendFromReader(append(s.value[:0], prefix...), s.base)
-			r.value = s.value
+			duration := time.Since(startedAt)
+			r.value, totalDuration, maxDuration = s.value, totalDuration+duration, max(maxDuration, duration)
 		}
 		r.copyTo(s.writer)
 	}
-	s.needsPrefetch = s.needsPrefetch || time.Since(startedAt) > maxCachedBatchDuration
+	if totalDuration-maxDuration > maxCachedBatchDuration { // The longest read may have waited for a core.
+		s.prefetchedBatchCount = prefetchedBatchesPerMiss
+	}
 	s.pending, s.keys = s.pending[:0], s.keys[:0]
 }

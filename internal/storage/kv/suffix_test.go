@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 // observedBase calls afterWrite while the flush is in the base store, and its delta is still in use.
@@ -68,4 +71,39 @@ func TestUnreadSuffixCountsAsUnflushedBytes(t *testing.T) {
 	require.NoError(t, batch.Commit(1))
 	require.GreaterOrEqual(t, store.UnflushedValueBytes(), uint64(minFlushThresholdBytes))
 	require.Len(t, store.flushRequests, 1)
+}
+
+// slowBase takes 10 ms for each of its first slowReadCount reads.
+type slowBase struct {
+	*MemoryStore
+	slowReadCount, prefetchCount int
+}
+
+func (b *slowBase) Get([]byte, func([]byte) error) (bool, error) {
+	if b.slowReadCount > 0 {
+		b.slowReadCount--
+		time.Sleep(10 * time.Millisecond)
+	}
+	return false, nil
+}
+
+func (b *slowBase) Prefetch([][]byte) { b.prefetchCount++ }
+
+func TestFlushPrefetchesSuffixesOnlyAfterSeveralSlowReads(t *testing.T) {
+	const batchCount = 2 * prefetchedBatchesPerMiss
+	for slowReadCount, expectedCount := range map[int]int{
+		1: 0, 2: prefetchedBatchesPerMiss, batchCount * suffixesPerPrefetch: batchCount,
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			base := &slowBase{MemoryStore: NewMemoryStore(), slowReadCount: slowReadCount}
+			store := NewWriteBehindStore(base, contextLifetime{t.Context()})
+			batch := store.NewBatch()
+			for number := range batchCount * suffixesPerPrefetch {
+				batch.SetWithSuffix(fmt.Appendf(nil, "b%d", number), nil, Suffix{Key: []byte("c"), Length: 1})
+			}
+			require.NoError(t, batch.Commit(1))
+			require.NoError(t, store.Flush())
+			require.Equal(t, expectedCount, base.prefetchCount, "slowReadCount %d", slowReadCount)
+		})
+	}
 }
