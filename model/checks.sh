@@ -63,3 +63,5 @@ check_model tree-commands tree_commands.pml 'EPOCH_AT_DROP EPOCH_AT_FAILOVER EPO
 
 check_model tree-history tree_history.pml 'COMPARE_CHECKSUM FORWARD_ONLY_CONFIRMED CONFIRM_SNAPSHOT CHECKSUM_IN_READ_INDEX' \
   MAX_ENTRIES=3
+
+check_model promotion promotion.pml 'MAJORITY COUNT_REMOVED COUNT_OMITTED SKIP_FOR_EACH' MAX_REMOVALS=6

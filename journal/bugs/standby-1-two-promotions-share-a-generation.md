@@ -8,8 +8,9 @@ so the sequencers of the two cells interleaved. The same happened without a remo
 **Fix.** The outdated set has the same evidence as in a correct promotion, so only the current set can act. The state counts the removals of standby
 members. Let *k* be that count plus the registered members that a promotion leaves out. The promotion skips *k* − 2 generations if *k* is at least 3.
 
-Of two disjoint sets that are each a majority of their state, the later state has the higher *k*, and that is at least 3. The earlier state lists at most as many
-members outside its set as the set has, less one, so the later set needs added members. The newer state therefore wins, whichever set is promoted first.
+Of two disjoint sets that are each a majority of their state, the later state has the higher *k*, and that is at least 3. The reason is that the earlier state
+has fewer members outside its set than in it, so the later set needs added members or is smaller. The newer state therefore wins, whichever set is promoted first.
+[`promotion.pml`](../../model/promotion.pml) checks that for eight members.
 
 A state before format 6 records no standby members. Its promotion needs `--after-generation`, as that of a minority does.
 
