@@ -299,7 +299,9 @@ func (f *fixture) repeatFromSameDisks(revision uint64, attempt func(number int32
 		}
 		time.Sleep(wire.PromotionSilence)
 		wasInterrupted := attempt(number)
-		require.Equal(f.t, revision, f.promote(f.newOptions(f.Standbys)).Promotion.Revision, "attempt %d", number)
+		status := f.promote(f.newOptions(f.Standbys))
+		require.Equal(f.t, revision, status.Promotion.Revision, "attempt %d", number)
+		require.Positive(f.t, status.Generation, "attempt %d", number)
 		for _, standby := range f.Standbys {
 			reader := f.NewClient(standby.ClientAddress)
 			celltest.RequireContent(f.t, reader, "/file", "3")
@@ -330,6 +332,34 @@ func TestPromotionContinuesAfterACrashOfTheCommandAtEachStep(t *testing.T) {
 		})
 		require.GreaterOrEqual(f.t, stepCount, int32(7))
 	})
+}
+
+func TestMoveLosesNoWriteAfterACrashOfTheCommandAtEachStep(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it repeats the planned move of the other tests about 10 times")
+	}
+	var stepCount int32
+	for wasInterrupted := true; wasInterrupted && !t.Failed(); stepCount++ {
+		runWithCell(t, func(f *fixture) {
+			time.Sleep(addressPropagationTime)
+			lock := celltest.AcquireLock(f.t, f.writer, "/lock")
+			celltest.PutFile(f.t, f.writer, "/file", "before the crash")
+			options := f.newPlannedOptions(f.Standbys)
+			endAfterSteps(&options, stepCount)
+			wasInterrupted = !f.isPromotedWithinOneSecond(options)
+			ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+			defer cancel()
+			_, writeErr := f.writer.Put(ctx, "/later", nil)
+
+			require.True(f.t, f.promote(f.newPlannedOptions(f.Standbys)).Promotion.IsPlanned, "step %d", stepCount)
+			f.requireContent("/file", "before the crash")
+			if writeErr == nil {
+				f.requireContent("/later", "")
+			}
+			require.Greater(f.t, celltest.AcquireLock(f.t, f.writer, "/lock").Sequencer(), lock.Sequencer())
+		})
+	}
+	require.Greater(t, stepCount, int32(8))
 }
 
 func TestPromotionContinuesAfterAPowerLossAtEachSync(t *testing.T) {

@@ -2,6 +2,7 @@ package promotion_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,37 @@ func TestStandbyReportsItsLagUntilAnOperatorRemovesIt(t *testing.T) {
 		status, standbys = f.listStandbys()
 		require.Len(f.t, standbys, 2)
 		require.Nil(f.t, findCondition(status, "standby_lagging"))
+	})
+}
+
+func TestSlowStandbysDelayNoWriteAndRaiseAWarning(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it copies 13 MB to each of six members")
+	}
+	runWithCell(t, func(f *fixture) {
+		content := strings.Repeat("x", 64<<10)
+		measureWrites := func() (total time.Duration) {
+			for range 100 {
+				startedAt := time.Now()
+				celltest.PutFile(f.t, f.writer, "/file", content)
+				total += time.Since(startedAt)
+				time.Sleep(100 * time.Millisecond)
+			}
+			return total
+		}
+		const delay = time.Millisecond
+		voterRules := applyCondition(f.Replicas, f.Replicas, network.Condition{MinDelay: delay, MaxDelay: delay})
+		f.SetRules(voterRules...)
+		healthyTotal := measureWrites()
+		slowRules := applyCondition(f.Replicas, f.Standbys, network.Condition{BytesPerSecond: 32 << 10})
+		f.SetRules(append(slowRules, voterRules...)...)
+		require.Less(f.t, measureWrites(), healthyTotal*3/2)
+		status, _ := f.listStandbys()
+		for _, standby := range f.Standbys {
+			require.Contains(f.t, findCondition(status, "standby_lagging").GetMessage(), standby.Name)
+		}
+		f.SetRules()
+		f.waitUntilReady(f.Standbys...)
 	})
 }
 
