@@ -20,7 +20,16 @@ and lost its writes. Otherwise it failed with `the endpoints belong to different
 | The client carries the news to the old voters | Any client could then stop a cell for good. The announcement would need a signature, and the voters a second way to verify one |
 | Running clients also search while the flag is unset | A fleet would dial the standby members whenever those lag, which is when they can least afford the handshakes |
 
-**Cost.** While three standby members are unreachable, each new client that lists them waits 0.7 s.
+**Cost.** While three standby members are unreachable, each new client that lists them waits 0.7 s. These are the times of 20 runs of `lockcell get`, in network
+namespaces with TLS, three voters and three standby members 70 ms away. The spread exists because a client dials its first endpoints in a random order.
+
+| Standby members | Least | Median | Most |
+|---|---|---|---|
+| Current | 0.03 s | 0.24 s | 0.47 s |
+| Unreachable | 0.73 s | 1.06 s | 2.20 s |
+| Promoted, while the old cell serves | 0.32 s | 0.32 s | 0.34 s |
+
+In the last case all 20 commands used the promoted cell, and so did six clients each of Java, Python and asyncio.
 
 **What remains undecidable.** The old cell still gets these clients, and their writes are lost:
 
