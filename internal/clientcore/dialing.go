@@ -78,6 +78,12 @@ func (p *Pool) recordOverload(now time.Duration) {
 // and has room. Another member should refuse it before the TLS handshake. Host.Dial may call it.
 func (p *Pool) IsDialOptional(index int) bool { return p.slots[index].isDialOptional }
 
+// IsDialRedundant is IsDialOptional for a pool whose calls another connection serves, so that no session depends on
+// the dial.
+func (p *Pool) IsDialRedundant(index int) bool {
+	return p.IsDialOptional(index) && p.dials.need != needService
+}
+
 // maybeDial starts a dial if one is due, and returns when to check again.
 func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	s := &p.dials

@@ -53,7 +53,7 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(d.lifetime, cancel)()
-	s, hello, err := d.connect(ctx, address, false, func(net.Conn) {})
+	s, hello, err := d.connect(ctx, address, d.config.TLS, func(net.Conn) {})
 	if err == nil {
 		context.AfterFunc(ctx, s.close)
 		err = clientcore.CheckHello(address, hello)

@@ -3,11 +3,13 @@ package driver
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/tcpstate"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -25,11 +27,23 @@ type pendingDial struct {
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.dials[index] = &pendingDial{cancel: cancel}
-	keepaliveInterval, isOptional := h.pool.GetKeepaliveInterval(), h.pool.IsDialOptional(index)
+	keepaliveInterval, tlsConfig := h.pool.GetKeepaliveInterval(), h.selectTLSConfig(index)
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, address, keepaliveInterval, isOptional)
+		h.runDial(ctx, index, address, keepaliveInterval, tlsConfig)
 	})
+}
+
+// selectTLSConfig returns the configuration that describes the dial of the endpoint at index, or nil without TLS.
+func (h host) selectTLSConfig(index int) *tls.Config {
+	switch {
+	case h.config.OptionalTLS == nil || !h.pool.IsDialOptional(index):
+		return h.config.TLS
+	case h.pool.IsDialRedundant(index):
+		return pki.MarkRedundant(h.config.OptionalTLS)
+	default:
+		return h.config.OptionalTLS
+	}
 }
 
 func (h host) Send(index int, request *wire.Request) { h.sockets[index].appendFrame(request) }
@@ -80,9 +94,9 @@ func (host) Complete(call *clientcore.Call) {
 }
 
 func (d *Driver) runDial(
-	ctx context.Context, index int, address string, keepaliveInterval time.Duration, isOptional bool,
+	ctx context.Context, index int, address string, keepaliveInterval time.Duration, tlsConfig *tls.Config,
 ) {
-	s, hello, err := d.connect(ctx, address, isOptional, func(plain net.Conn) {
+	s, hello, err := d.connect(ctx, address, tlsConfig, func(plain net.Conn) {
 		// A handshake that waits sends nothing else, so it would not notice that the other machine has restarted.
 		setKeepaliveInterval(plain, keepaliveInterval)
 		d.mutex.Lock()

@@ -3,7 +3,6 @@ package driver
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -90,7 +89,7 @@ func (r *recordSink) Write(data []byte) (int, error) {
 
 // connect dials address, and completes the TLS handshake and the exchange of hellos. onConnected gets the plain connection.
 func (d *Driver) connect(
-	ctx context.Context, address string, isOptional bool, onConnected func(net.Conn),
+	ctx context.Context, address string, tlsConfig *tls.Config, onConnected func(net.Conn),
 ) (*socket, *wire.ServerHello, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientcore.QueuedHandshakeTimeout)
 	defer cancel()
@@ -116,12 +115,8 @@ func (d *Driver) connect(
 	s.sink.Conn, s.sink.plainReader = plain, nonblocking.NewReader(plain)
 	var stream net.Conn = &s.sink
 	readBufferBytes := plainReadBufferBytes
-	if d.config.TLS != nil {
-		config := d.config.TLS
-		if isOptional {
-			config = cmp.Or(d.config.OptionalTLS, config)
-		}
-		s.secured = tls.Client(&s.sink, config)
+	if tlsConfig != nil {
+		s.secured = tls.Client(&s.sink, tlsConfig)
 		stream, readBufferBytes = s.secured, securedReadBufferBytes
 	}
 	s.reader = bufio.NewReaderSize(stream, readBufferBytes)

@@ -39,6 +39,14 @@ type rawConn struct {
 	unread []byte
 }
 
+// UnwrapConn takes the connection that StartTLS has passed to newConn, and returns the argument of NewSocket.
+func UnwrapConn(conn net.Conn) net.Conn {
+	if raw, isRaw := conn.(*rawConn); isRaw {
+		return raw.Conn
+	}
+	return conn
+}
+
 func (c *rawConn) Read(destination []byte) (int, error) {
 	switch {
 	case len(c.unread) > 0:

@@ -12,6 +12,8 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/primary"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/network/tcpstate"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -97,8 +99,8 @@ func (l *admittingListener) Accept() (net.Conn, error) {
 			_ = socket.Close() // Its client has stopped waiting.
 			continue
 		}
-		if report := l.service.config.ReportBacklog; report != nil && state.InputAge >= primary.MinBacklogDelay {
-			report()
+		if l.handshakes == nil { // With TLS, admitHandshake knows whether the client needs the connection.
+			l.service.recordAdmissionDelay(state.InputAge)
 		}
 		l.admittedCount++
 		return socket, nil
@@ -129,13 +131,25 @@ func (l *admittingListener) waitForTurn() error {
 	}
 }
 
+func (s *Service) recordAdmissionDelay(delay time.Duration) {
+	if s.config.ReportBacklog != nil && delay >= primary.MinBacklogDelay {
+		s.config.ReportBacklog()
+	}
+}
+
 // admitHandshake refuses an optional connection before its key exchange, unless the member serves and has room. An
 // outage of the cell, or of all gateway-only members, thus costs no handshakes however long the clients dial.
-func (l *admittingListener) admitHandshake(isOptional bool) bool {
+// The primary also refuses a redundant connection that has waited, which then does not count as a backlog.
+func (l *admittingListener) admitHandshake(handshake pki.Handshake) bool {
 	s := l.service
-	hello := s.GetHello()
+	hello, delay := s.GetHello(), tcpstate.Read(poller.UnwrapConn(handshake.Conn)).InputAge
+	isExcess := handshake.IsRedundant && primary.RefusesRedundantDial(hello.GetStatus(), delay)
+	if !isExcess {
+		s.recordAdmissionDelay(delay)
+	}
 	switch {
-	case !isOptional:
+	case isExcess:
+	case !handshake.IsOptional:
 		return true
 	case !hello.GetStatus().GetServing():
 	case s.socketCount.Load() > int64(s.config.MaxConnections):

@@ -33,7 +33,8 @@ type Config struct {
 	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration
 
-	// ReportBacklog is called for each connection that has waited for primary.MinBacklogDelay. It must not block.
+	// ReportBacklog is called for each connection that has waited for primary.MinBacklogDelay, except for a redundant
+	// one at the primary. It must not block.
 	ReportBacklog func()
 	// Poller and Scheduler are those of the loop that owns the gateway.Gateway.
 	Poller    *poller.Poller

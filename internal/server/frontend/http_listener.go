@@ -45,6 +45,7 @@ func (s *Service) ServeAPI(ctx context.Context, listener net.Listener, credentia
 	defer l.http1.stop()
 	if credentials != nil {
 		l.tlsConfig, admitting.handshakes = credentials.HTTPConfig(), s.httpHandshakes.starts
+		pki.AdmitHandshakes(l.tlsConfig, admitting.admitHandshake)
 	}
 	for {
 		accepted, err := transport.AcceptWithRetry(admitting)
@@ -94,6 +95,10 @@ func (l *httpListener) setUpConnection(c *httpConnection) {
 func (l *httpListener) setUpTLSConnection(c *httpConnection) {
 	secured := c.socket.StartTLS(tls.Server, l.tlsConfig)
 	err := secured.Handshake()
+	if errors.Is(err, pki.ErrOptionalDialRefused) {
+		c.discard()
+		return
+	}
 	state := secured.ConnectionState()
 	l.service.verifications.Store(c.connection, verification{l.credentials, state.VerifiedChains, c.abort})
 	if c.lacksCertificate = err == nil && len(state.VerifiedChains) == 0; c.lacksCertificate {

@@ -15,6 +15,8 @@ type waitingConnection struct {
 	*connection
 	arrivedAt    time.Duration
 	receiveHello func(*wire.ServerHello)
+	// refuse is nil unless the client has marked its dial as redundant.
+	refuse func()
 }
 
 // enqueueConnection admits connections as frontend.admittingListener does: each waits for a round of the node.
@@ -41,7 +43,13 @@ func (p *process) acceptConnection() {
 		p.useCPUForClient(acceptCost, acceptNext)
 		return
 	}
-	if p.simulation.now-first.arrivedAt >= primary.MinBacklogDelay {
+	delay := p.simulation.now - first.arrivedAt
+	if first.refuse != nil && primary.RefusesRedundantDial(&wire.GatewayStatus{IsPrimary: p.host.isPrimary()}, delay) {
+		first.refuse()
+		p.useCPUForClient(acceptCost, acceptNext)
+		return
+	}
+	if delay >= primary.MinBacklogDelay {
 		p.post(node.Func((*node.Node).ReportConnectionBacklog))
 	}
 	p.setUpConnection(first, acceptNext)

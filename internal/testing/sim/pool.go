@@ -8,6 +8,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -95,8 +96,14 @@ func (p *clientPool) Dial(index int, address string) {
 	accepted.requests, accepted.responses = s.newStreams(&accepted.tasks, &c.link, &target.host.link, clientRetransmissionTimeout)
 	accepted.responses.weight, dialed.connection = max(s.clientWeight, 1), accepted
 	target.connections = append(target.connections, accepted)
+	waiting := waitingConnection{connection: accepted}
+	waiting.receiveHello = func(hello *wire.ServerHello) { finishDial(0, hello, nil) }
+	if s.usesTLS && p.IsDialRedundant(index) {
+		waiting.refuse = func() { finishDial(s.network.drawDelay(), nil, pki.ErrOptionalDialRefused) }
+	}
 	accepted.requests.write(handshakeBytes, func() {
-		target.enqueueConnection(waitingConnection{accepted, s.now, func(hello *wire.ServerHello) { finishDial(0, hello, nil) }})
+		waiting.arrivedAt = s.now
+		target.enqueueConnection(waiting)
 	})
 }
 

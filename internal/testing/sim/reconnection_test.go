@@ -7,7 +7,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/primary"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // No reset reaches the client, so only the timeout of a handshake lets it dial that replica again.
@@ -78,14 +77,42 @@ func TestSessionSurvivesABacklogDuringShortFailovers(t *testing.T) {
 	})
 }
 
+// A serves the clients, while B and C alternate as the primary. After each kill, all clients dial a standby connection.
+func TestRedundantDialsDuringFailoversDelayNoExpiry(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		const restartDelay, failoverCount = time.Second, 5
+		chosen := newSettings(3)
+		chosen.firstHostPriority, chosen.cachesWholeLog, chosen.usesTLS, chosen.clientWeight = -1, true, true, 20
+		s.startHealthyCell(chosen)
+		f := s.startFleet(time.Second)
+		for _, h := range s.hosts[1:] {
+			h.cpu.coreCount = 0.3
+		}
+		runFailovers := func(count int) {
+			for range count {
+				killed := s.findPrimary()
+				killed.kill()
+				s.schedule(nil, restartDelay, killed.start)
+				s.runFor(killInterval)
+			}
+		}
+		runFailovers(2)
+		crashed := s.addClientWithSession(wire.DefaultSessionLease)
+		crashed.crash()
+		runFailovers(failoverCount)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
+		s.requireTrue(len(s.model.sessions) == len(f.clients), "every other client has a session")
+		s.requireNever(stateJeopardy)
+	})
+}
+
+// Clients that no member serves are in this backlog, and the cell cannot distinguish their sessions from the crashed one.
 func TestCrashedSessionExpiresDuringFailoversWithABacklog(t *testing.T) {
 	const lease, tolerance = wire.DefaultSessionLease, 6 * time.Second
 	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
 		crashed := s.addClientWithSession(lease)
 		crashed.crash()
-		s.runFailoversWithConnectionBacklog(lease + tolerance)
-		knownissue.ExpectFailure(t, "known-3", s.model.findSession(crashed.session.id) == nil)
-		s.runFailoversWithConnectionBacklog(3 * lease)
+		s.runFailoversWithConnectionBacklog(4*lease + tolerance)
 		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired after four leases")
 	})
 }

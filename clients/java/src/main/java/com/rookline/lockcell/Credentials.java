@@ -44,13 +44,14 @@ public final class Credentials {
 
   /** The context for a new connection. {@code reloadError} is null unless it has the previous contents. */
   record Loaded(SSLContext context, String reloadError) {
-    SslHandler createHandler(String host, int port) {
+    /** {@code isRedundant} says that the cell serves the client on another connection, so a busy primary may refuse. */
+    SslHandler createHandler(String host, int port, boolean isRedundant) {
       SSLEngine engine = context.createSSLEngine(host, port);
       engine.setUseClientMode(true);
       SSLParameters parameters = engine.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       parameters.setProtocols(new String[] {"TLSv1.3"});
-      parameters.setApplicationProtocols(new String[] {"h2"});
+      parameters.setApplicationProtocols(isRedundant ? new String[] {"h2", "lockcell-redundant"} : new String[] {"h2"});
       engine.setSSLParameters(parameters);
       SslHandler handler = new SslHandler(engine);
       handler.setHandshakeTimeoutMillis(0); // The dial has a timeout.

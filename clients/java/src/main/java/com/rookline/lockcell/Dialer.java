@@ -41,10 +41,11 @@ final class Dialer {
 
   /**
    * Returns a connection to the client's cell, which may be one that the client adopts now. The future fails with a
-   * RejectedException if a repetition would fail in the same way.
+   * RejectedException if a repetition would fail in the same way. {@code isRedundant} says that another connection
+   * serves the client.
    */
-  CompletableFuture<Connection> dial(Endpoint endpoint) {
-    return open(endpoint, endpoint.dialTimeout).thenCompose(connection ->
+  CompletableFuture<Connection> dial(Endpoint endpoint, boolean isRedundant) {
+    return open(endpoint, endpoint.dialTimeout, isRedundant).thenCompose(connection ->
         verifyCell(endpoint, connection.identity).whenComplete((ignored, error) -> {
           if (error == null) {
             lineage.adopt(connection.identity);
@@ -54,11 +55,11 @@ final class Dialer {
         }).thenApply(ignored -> connection));
   }
 
-  private CompletableFuture<Connection> open(Endpoint endpoint, long timeout) {
+  private CompletableFuture<Connection> open(Endpoint endpoint, long timeout, boolean isRedundant) {
     CompletableFuture<Credentials.Loaded> loaded =
         credentials == null ? CompletableFuture.completedFuture(null) : loop.runBlocking(credentials::reload);
     return resolve(endpoint, timeout).thenCombine(loaded, (ignored, tls) -> tls).thenCompose(tls -> {
-      SslHandler handler = tls == null ? null : tls.createHandler(endpoint.host, endpoint.port);
+      SslHandler handler = tls == null ? null : tls.createHandler(endpoint.host, endpoint.port, isRedundant);
       Connection connection = new Connection(loop, endpoint, endpoint.resolvedAddresses.get(0), handler);
       Future<?> timer = loop.schedule(timeout, () -> {
         endpoint.recordTimeout();
@@ -234,7 +235,7 @@ final class Dialer {
   }
 
   private CompletableFuture<Void> askEndpoint(Endpoint endpoint, Map<Endpoint, Identity> answers) {
-    return open(endpoint, SURVEY_TIMEOUT).exceptionally(unreachable -> null).thenAccept(connection -> {
+    return open(endpoint, SURVEY_TIMEOUT, false).exceptionally(unreachable -> null).thenAccept(connection -> {
       if (connection == null) {
         return;
       }

@@ -202,7 +202,7 @@ final class Pool {
   private void dial(Endpoint endpoint) {
     isDialing = true;
     String previousCellId = lineage.getCellId();
-    dialer.dial(endpoint).whenCompleteAsync((connection, error) -> {
+    dialer.dial(endpoint, isServed(Clock.now())).whenCompleteAsync((connection, error) -> {
       isDialing = false;
       if (error == null) {
         addConnection(connection, previousCellId);
