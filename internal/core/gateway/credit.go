@@ -74,6 +74,8 @@ type admission struct {
 	// that the connections of another principal do not shrink their windows.
 	credit, lightCredit                 *wire.Credit
 	writeBacklogUntil, writeCompletedAt time.Duration
+	// electedAt is the time of the latest RecordNewPrimary.
+	electedAt time.Duration
 	// completions measures the cost of the answered requests of wire.LaneGeneral.
 	completions logbudget.RateMeter
 }
@@ -139,6 +141,10 @@ func (g *Gateway) returnCredit(call *Call, hasResult bool) {
 	}
 }
 
+// RecordNewPrimary reports that the member has learned of a new primary. The wait of a mutation for that election shows
+// no backlog, and must not keep the clients of the failed primary from hedging their writes here.
+func (g *Gateway) RecordNewPrimary() { g.electedAt = g.now }
+
 // recordWriteLatency takes the response to a mutation.
 func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
 	code := response.GetError().GetCode()
@@ -147,7 +153,7 @@ func (g *Gateway) recordWriteLatency(call *Call, response *wire.Response) {
 		return
 	}
 	g.writeCompletedAt = g.now
-	if g.now-call.admittedAt >= writeBacklogLatency && !call.routed.Request.IsLargeWrite() {
+	if g.now-max(call.admittedAt, g.electedAt) >= writeBacklogLatency && !call.routed.Request.IsLargeWrite() {
 		g.writeBacklogUntil = g.now + writeBacklogDuration
 	}
 }

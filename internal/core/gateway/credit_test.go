@@ -224,6 +224,24 @@ func TestWriteBacklogIsReportedOnlyWhileLateWritesComplete(t *testing.T) {
 	require.True(t, completeWriteAfter(writeBacklogDuration+ProbePeriod))
 }
 
+func TestWaitForAnElectionIsNoWriteBacklog(t *testing.T) {
+	h := newHarness(t, Limits{})
+	c := h.connect()
+	completeWriteAfterElection := func(latency time.Duration) (hasWriteBacklog bool) {
+		h.isHolding = true
+		c.send(newPut(0, "/file"))
+		h.runFor(2 * writeBacklogLatency)
+		h.RecordNewPrimary()
+		h.runFor(latency)
+		h.isHolding = false
+		h.runUntilIdle()
+		h.runFor(ProbePeriod)
+		return h.GetHello().Credit.HasWriteBacklog
+	}
+	require.False(t, completeWriteAfterElection(writeBacklogLatency/10))
+	require.True(t, completeWriteAfterElection(2*writeBacklogLatency))
+}
+
 func TestEndOfAWriteBacklogIsPushedIfNoWriteCompletes(t *testing.T) {
 	h := newHarness(t, Limits{})
 	c := h.connect()

@@ -23,6 +23,9 @@ type gatewayStatus struct {
 }
 
 func (n *Node) setView(view router.View) {
+	if view.Primary != "" && (view.Primary != n.view.Primary || view.Term != n.view.Term) {
+		n.gateway.RecordNewPrimary()
+	}
 	n.view = view
 	n.router.SetView(view)
 	n.gateway.RaiseStateFormat(view.StateFormat)
