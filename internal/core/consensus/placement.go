@@ -151,7 +151,9 @@ func (n *Node) maybeTransferToBetterVoter() {
 		cause, isSaturated = "another voter has a higher priority", false
 	}
 	minDelay := max(placement.MinTransferDelay, transferDelayTimeouts*n.options.Timing.SilenceTimeout)
-	isDue := hysteresis.AddEvidence(n.getProbeInterval(), minDelay, n.location.survey.GetSteadyLatency(), isSaturated)
+	own := n.location.survey.Estimate
+	own.Latency = n.location.survey.GetSteadyLatency()
+	isDue := hysteresis.AddEvidence(n.getProbeInterval(), minDelay, own, isSaturated)
 	// No entry is proposed until the successor has the whole log.
 	if !isDue || n.hasBacklog(successorID) {
 		return

@@ -122,3 +122,25 @@ func TestPrimaryMovesTwiceIfTheClientsArriveLater(t *testing.T) {
 		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary is beside the clients")
 	})
 }
+
+// The first transfer has not halved the latency, but the distances have changed since.
+func TestBackoffOfATransferEndsWhenTheRoutesLengthen(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		chosen := newSettings(5)
+		chosen.zoneCount, chosen.keepsMessageOrder = 3, true
+		s.startHealthyCell(chosen)
+		local := []*host{s.hosts[0], s.hosts[3]}
+		for _, h := range local {
+			h.extraConnectionCount = 1000
+		}
+		s.startWrites(local[0])
+		first := s.findPrimary()
+		first.cpuSlowdown = 2
+		s.requirePrimaryChanges(1, func() { s.runFor(adaptationTime) })
+		first.cpuSlowdown = 1
+		s.requireTrue(!slices.Contains(local, s.findPrimary()), "a voter without clients has the role")
+		s.zoneLatency = 10 * time.Millisecond
+		s.requirePrimaryChanges(1, func() { s.runFor(2 * adaptationTime) })
+		s.requireTrue(slices.Contains(local, s.findPrimary()), "the primary is beside the clients")
+	})
+}

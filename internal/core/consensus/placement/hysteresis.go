@@ -22,7 +22,8 @@ const (
 // The role itself can make a voter slow, as under overload, and then every primary finds a faster backup. Each transfer
 // therefore multiplies the delay of the next one. That backoff passes to the successor, and ends once no voter has been
 // better than the primary for backoffResetTime. It does not apply while the primary is much faster than its predecessor
-// was, because that transfer has helped.
+// was, because that transfer has helped. Nor does it once the propagation alone takes much longer than the
+// predecessor's latency did, because the routes or the clients have then changed since that transfer.
 type Hysteresis struct {
 	// Backoff is added to the least delay.
 	Backoff time.Duration
@@ -36,12 +37,14 @@ type Hysteresis struct {
 
 // AddEvidence is called on the primary after an interval with a better voter, and reports whether a transfer is due.
 // isSaturated says that the primary's backlog of writes, or a backup's catch-up, can explain its latency.
-func (h *Hysteresis) AddEvidence(interval, minDelay, latency time.Duration, isSaturated bool) (isDue bool) {
+func (h *Hysteresis) AddEvidence(interval, minDelay time.Duration, own Estimate, isSaturated bool) (isDue bool) {
 	h.evidence, h.quietTime = h.evidence+interval, max(h.quietTime-interval, 0)
 	if !isSaturated {
 		h.unsaturatedEvidence += interval
 	}
-	if !distance.IsMuchSlower(h.PredecessorLatency, latency) {
+	hasHelped := distance.IsMuchSlower(h.PredecessorLatency, own.Latency)
+	isOutdated := h.PredecessorLatency > 0 && distance.IsMuchSlower(own.PathLatency, h.PredecessorLatency)
+	if !hasHelped && !isOutdated {
 		minDelay += h.Backoff
 	}
 	return max(h.unsaturatedEvidence, h.evidence-saturationDelay) >= minDelay
