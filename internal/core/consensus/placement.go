@@ -161,7 +161,7 @@ func (n *Node) maybeTransferToBetterVoter() {
 	n.options.Logger.Info("transferring the primary role", "cause", cause, "successor", successor.Name,
 		"latency", n.location.survey.Estimate.Latency, "successor_latency", successor.State.link.GetEstimate().Latency,
 		"cpu_slowdown", n.location.survey.CPUSlowdown, "delivery_ratio", n.location.survey.DeliveryRatio)
-	if successor.State.link.GetEstimate().JustifiesTransferFrom(n.location.survey.Estimate) {
+	if n.isMuchFaster(&successor.State.link) {
 		n.location.slowUntil = n.now + slownessRetention
 	}
 	hysteresis.RecordTransfer()
@@ -216,5 +216,11 @@ func (n *Node) isBetterPrimary(raftID uint64) bool {
 	link, own := &backup.State.link, n.location.survey.Estimate
 	isStable := n.now-n.leadership.times.Elected > stablePrimaryTime
 	return link.IsCurrent(n.now, n.getProbeInterval()) &&
-		(link.GetEstimate().JustifiesTransferFrom(own) || isStable && link.GetEstimate().IsNearerThan(own))
+		(n.isMuchFaster(link) || isStable && link.GetEstimate().IsNearerThan(own))
+}
+
+// isMuchFaster reports whether the speed of the peer of link justifies a transfer before stablePrimaryTime.
+func (n *Node) isMuchFaster(link *placement.Link) bool {
+	survey := &n.location.survey
+	return survey.GetAdjustedEstimate(link).JustifiesTransferFrom(survey.Estimate)
 }

@@ -136,6 +136,24 @@ func TestPrimaryStaysIfAllVotersAreSlow(t *testing.T) {
 	})
 }
 
+// The jitter makes the estimate of E, in the second region, over twice that of the voters beside the clients.
+func TestJitterInTheSecondRegionElectsNoVoterWithClients(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		local, killed, successor := s.startRegions(), s.hosts[1], s.hosts[4]
+		stopJitter := s.repeatUntilStopped(10*time.Millisecond, func() {
+			s.schedule(nil, 7*time.Millisecond, s.pause(&successor.process.tasks))
+		})
+		s.requireSuccess(s.sendOnce(local[0], newAdministerRequest(wire.Administer_TRANSFER_PRIMARY, killed.name, "")))
+		s.runFor(killInterval)
+		stopJitter()
+		s.runFor(20 * time.Millisecond)
+		s.requireTrue(killed.isPrimary(), "the primary is in the second region")
+		killed.kill()
+		s.stopAtNextTransition(stateBecamePrimary)
+		s.requireTrue(successor.isPrimary(), "the voter without clients has won")
+	})
+}
+
 // The slow voter would otherwise win by its lack of clients. The idle log lets every voter win.
 func TestSlowVoterLosesTheElection(t *testing.T) {
 	for name, begin := range slownessByName {

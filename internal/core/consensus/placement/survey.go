@@ -199,11 +199,22 @@ func (s *Survey) Update(peers []Peer, sample Sample) {
 	s.Estimate.CPUSlowdown, s.Estimate.DeliveryRatio = s.CPUSlowdown, s.DeliveryRatio
 	s.meanLatency = timing.SmoothEstimate(s.meanLatency, s.Estimate.Latency)
 	for _, peer := range current {
-		if peer.Link.GetEstimate().IsMuchFasterThan(s.Estimate) {
+		if s.GetAdjustedEstimate(peer.Link).IsMuchFasterThan(s.Estimate) {
 			s.FasterVoterCount++
 		}
 	}
 	s.updateDistances(peers, current)
+}
+
+// GetAdjustedEstimate returns the estimate of the peer of link, without the gain of up to half of the propagation if
+// that peer has more clients. The region next to that of the clients has twice the propagation, so any jitter would
+// otherwise make a voter "much faster" whose next failure disconnects them.
+func (s *Survey) GetAdjustedEstimate(link *Link) Estimate {
+	estimate := link.GetEstimate()
+	if link.latest.GetConnectionCount() > s.connectionCount {
+		estimate.Latency += min(max(s.Estimate.PathLatency-estimate.PathLatency, 0), estimate.PathLatency)
+	}
+	return estimate
 }
 
 // computeEstimate takes the number of peers that are a quorum together with this voter.
