@@ -55,7 +55,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [histories-1: a first heartbeat that waited in a socket hid an outage](histories-1-delayed-first-heartbeat-hides-an-outage.md)
 - [histories-2: the first commit of a cold start hid the outage](histories-2-first-commit-of-a-cold-start-hides-an-outage.md)
 - [history-3: an outage extended no session](history-3-outage-extends-no-session.md)
-- [Failovers with a backlog of connections delay a takeover (open)](known-3-slow-lease-clock-during-failovers.md)
+- [Failovers with a backlog of connections delay a takeover](known-3-slow-lease-clock-during-failovers.md)
 - [known-19: a guest that is paused with its clock trusts an ended lease](known-19-stopped-clock.md)
 - [seed-727: two quick failovers extended the session leases](seed-727-failover-extends-leases.md)
 - [timelines-1: an admission that committed before the extension hid an outage](timelines-1-admission-hides-an-outage.md)

@@ -218,7 +218,7 @@ These ran once each, with the code and the machines of the large fleet's 163 ms:
 | `regions` with 200,000 files: no faults; kills; a silent primary | 99; 297; 1,033 ms. The last had a generator lag of 18 ms |
 
 **Both `regions` runs with faults violated P5**, 25 and 4 times, with takeovers of up to 20 s. The late ones began once a voter of the clients' region took turns as the primary.
-We infer known-3: the clients dial that voter after each restart, and its backlog of connections slows the lease clock. We did not confirm that. Under kills, the region's other voter had 83% of the requests and under one idle core.
+We infer known-3: the clients dial that voter after each restart, and its backlog of connections slows the lease clock. A [reproduction](../bugs/known-3-slow-lease-clock-during-failovers.md) later confirmed that. Under kills, the region's other voter had 83% of the requests and under one idle core.
 
 **The reference load from 240 machines** had 42, 139 and 55 ms with the same code. `65b3af6` ran once, before the third run, and had 227. The voters were five of ten machines with little steal, and the generators lagged by 3.5 ms at p99.
 In the run with 139 ms, two of the three serving voters lost 0.6 and 0.7 cores.

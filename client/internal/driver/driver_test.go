@@ -157,3 +157,44 @@ func requireEchoes(t *testing.T, d *Driver, callCount int, interval time.Duratio
 		assert.Equal(t, call.Request.GetTransaction().GetOperations()[0].GetContent(), call.Response.GetFile().GetContent())
 	}
 }
+
+func TestOnlyTheDialOfAServedClientIsRedundant(t *testing.T) {
+	t.Parallel()
+	authority := pkitest.NewAuthority(t)
+	worker := authority.Load("worker", pki.RoleClient)
+	config := Config{TLS: worker.ClientConfig(), OptionalTLS: worker.OptionalClientConfig()}
+	config.DisableProbes = true
+	handshakes, mayRead := make(chan pki.Handshake, 16), make(chan struct{})
+	close(mayRead)
+	serverConfig := authority.Load("r1", pki.RoleReplica).GatewayConfig()
+	pki.AdmitHandshakes(serverConfig, func(handshake pki.Handshake) bool {
+		handshakes <- handshake
+		return true
+	})
+	for range 2 {
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
+		require.NoError(t, err)
+		defer listener.Close()
+		config.Endpoints = append(config.Endpoints, listener.Addr().String())
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				go serveEchoes(connection, nil, mayRead)
+			}
+		}()
+	}
+	d := New(config)
+	defer d.Close()
+	_, failure := d.WaitUntilConnected(t.Context(), true)
+	require.Nil(t, failure)
+	first := <-handshakes
+	require.False(t, first.IsRedundant)
+	<-handshakes
+	require.Eventually(t, func() bool {
+		d.lock()
+		defer d.unlock()
+		return d.sockets[0] != nil && d.sockets[1] != nil
+	}, time.Minute, time.Millisecond)
+
+	require.NoError(t, first.Conn.Close())
+	require.True(t, (<-handshakes).IsRedundant)
+}
