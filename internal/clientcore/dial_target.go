@@ -61,6 +61,11 @@ func (p *Pool) selectDialTarget(now time.Duration) (target *endpoint, eligibleAt
 	}
 	if s.need == needService {
 		candidates = append(candidates, p.addSpareEndpoints()...)
+		isDue := func(e *endpoint) bool { return p.isDialDue(e, now) }
+		admitsOnlyDue := len(p.connections) >= maxSocketCount && p.hasSocketsAtVoterMajority()
+		if admitsOnlyDue && slices.ContainsFunc(candidates, isDue) {
+			candidates = slices.DeleteFunc(candidates, func(e *endpoint) bool { return !isDue(e) })
+		}
 	}
 	switch {
 	case len(candidates) == 0:

@@ -301,7 +301,7 @@ func (p *Pool) getMaxDialInterval() time.Duration {
 // earlier accepted dials stay, because each may have a position in the queue of a busy replica.
 func (p *Pool) selectUnneededSocket(target *endpoint, now time.Duration) (newest *endpoint) {
 	// A member that reports no primary may have been removed from the cell, so every endpoint still gets a rare dial.
-	isTargetDue := target.dialedAt <= max(p.dials.neededAt, now-maxDormancy) &&
+	isTargetDue := p.isDialDue(target, now) &&
 		slices.ContainsFunc(p.connections, func(c *connection) bool { return c.getRank(now) == rankNotServing })
 	if p.dials.need == needPlacement || (p.dials.need == needService && !isTargetDue && p.hasSocketsAtVoterMajority()) {
 		return nil
@@ -325,6 +325,13 @@ func (p *Pool) selectUnneededSocket(target *endpoint, now time.Duration) (newest
 		}
 	}
 	return nil
+}
+
+// isDialDue reports whether e has had no recent dial for the current need. An abandoned dial does not count once all
+// sockets are connections, because those can lead to removed members while e was only paused.
+func (p *Pool) isDialDue(e *endpoint, now time.Duration) bool {
+	return e.dialedAt <= max(p.dials.neededAt, now-maxDormancy) ||
+		e.wasAbandoned && len(p.connections) >= maxSocketCount
 }
 
 // hasSocketsAtVoterMajority reports whether every majority includes a voter that will answer on an open socket.

@@ -157,3 +157,17 @@ func TestClientsFindTheLastVoterBesideFourRemovedOnes(t *testing.T) {
 	f.runFor(time.Minute)
 	require.Less(t, f.takeStatistics().maxLeaseAge, maxSafeLeaseAge)
 }
+
+// The dial of a removed member replaces that of the paused voter, and leaves three connections that never serve.
+func TestClientsFindTheLastVoterAfterItsPause(t *testing.T) {
+	const pause = 10 * time.Second
+	f := newFleet(*fleetSeed, 40, 0)
+	for _, g := range f.gateways[1:] {
+		isolateGateway(g, time.Hour)
+	}
+	f.gateways[0].pausedUntil = f.now + pause
+	f.runFor(pause + wire.DefaultSessionLease)
+	for _, c := range f.clients {
+		require.True(t, c.pool.active.isWorking())
+	}
+}
