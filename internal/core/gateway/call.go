@@ -95,6 +95,7 @@ func NewCall(client *Client, request *wire.Request) *Call {
 		call.Timeline = new(router.Timeline)
 	}
 	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call, Timeline: call.Timeline}
+	call.routed.IsClientClosed = &client.isClosed
 	request.Tag, request.ReportTiming = 0, false // They belong to the connection, not in the log.
 	return call
 }
@@ -245,7 +246,8 @@ func (g *Gateway) ReportSent(c *Client, chargedBytes int) {
 	g.resumeClient(c)
 }
 
-// Disconnect ends the open calls of c, and releases the memory of its replies. Its other requests run to their end.
+// Disconnect ends the open calls of c, and releases the memory of its replies. Its other requests run to their end,
+// but the router does not resend its renewals.
 func (g *Gateway) Disconnect(c *Client) {
 	if c.account == nil {
 		return // It has sent no valid request.

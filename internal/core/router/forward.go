@@ -86,7 +86,7 @@ type lane struct {
 	// that queue.
 	expired      []expiredWrite
 	expiredBytes int
-	// lastRangeToken ends the latest peerwire.CommandRange, and is 0 after requeueSent.
+	// lastRangeToken ends the latest peerwire.CommandRange, and is 0 after requeueLane.
 	lastRangeToken uint64
 	// stallCount is the number of resends after laneStallTimeout.
 	stallCount int
@@ -336,8 +336,12 @@ func (r *Router) finish(call *Call, response *wire.Response) {
 	call.Done(response)
 }
 
-// requeueSent moves the unanswered calls to the front of the queue.
-func (l *lane) requeueSent() {
+// requeueLane moves the unanswered calls of the lane at laneIndex to the front of its queue.
+func (r *Router) requeueLane(laneIndex int) {
+	if laneIndex == laneRenewals {
+		r.dropAbandonedRenewals()
+	}
+	l := &r.forwarder.lanes[laneIndex]
 	for _, call := range l.sent {
 		call.isSent = false
 	}
@@ -368,7 +372,7 @@ func (r *Router) checkLaneTimeouts() {
 		timeout := laneStallTimeout * time.Duration(1+lane.getUsedWindowBytes()/laneStallBytes)
 		if lane.getUsedWindowBytes() > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {
 			lane.stallCount++
-			lane.requeueSent()
+			r.requeueLane(index)
 		}
 		if index >= laneSmall {
 			r.refuseOldest(lane)

@@ -39,6 +39,8 @@ type Call struct {
 	Owner any
 	// IsBulk makes a small request queue with the large ones.
 	IsBulk bool
+	// IsClientClosed, if not nil, points to a value that is true once nobody waits for the response.
+	IsClientClosed *bool
 	// Timeline, if not nil, receives the times of the call's steps.
 	Timeline *Timeline
 
@@ -154,9 +156,14 @@ func isRead(call *Call) bool {
 
 // SetView reports a change in the local replica's view.
 func (r *Router) SetView(view View) {
+	hadPrimary := r.view.Primary != ""
 	r.view = view
 	if view.Primary == "" {
 		return
+	}
+	if !hadPrimary {
+		r.dropAbandonedRenewals()
+		r.dropRelayedRenewals()
 	}
 	if r.target.Primary == r.name && view.Primary != r.name {
 		r.abandonRelayedCalls()
@@ -168,7 +175,7 @@ func (r *Router) SetView(view View) {
 	}
 	for index := range laneCount {
 		if view.relaysLane(index) != r.target.relaysLane(index) {
-			r.forwarder.lanes[index].requeueSent()
+			r.requeueLane(index)
 		}
 	}
 	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
@@ -211,12 +218,13 @@ func (r *Router) restartRoute() {
 	if !defect.IsEnabled(defect.KeepRouteEpoch) {
 		r.routeEpoch++
 	}
+	r.dropRelayedRenewals()
 	r.resendAll()
 }
 
 func (r *Router) resendAll() {
 	for index := range laneCount {
-		r.forwarder.lanes[index].requeueSent()
+		r.requeueLane(index)
 	}
 	r.repeatReads()
 }
