@@ -49,6 +49,8 @@ type connection struct {
 	// silentTickCount counts the ticks since the latest input at which an acknowledgement was outstanding or
 	// the connection was not current.
 	silentTickCount int
+	// isStale is set once silentTickCount has reached staleTickCount.
+	isStale bool
 	// ageTickCount counts all ticks. replacesSilent says that the link's previous connection was silent.
 	ageTickCount                     int
 	replacesSilent, hasSmallSegments bool
@@ -103,6 +105,10 @@ func (c *connection) readFrames(now time.Time) {
 }
 
 func (c *connection) handleFrame(frame []byte, now time.Time) error {
+	if c.isStale {
+		c.retire() // Both sides learn of the loss by the next connection.
+		return nil
+	}
 	if c.isRejected {
 		return nil
 	}
@@ -149,6 +155,7 @@ func (c *connection) runTick() {
 	c.maybeReplaceBBR()
 	if c != c.link.current || len(c.window.unacknowledged) > 0 {
 		c.silentTickCount++
+		c.isStale = c.isStale || c.silentTickCount >= staleTickCount
 	}
 	switch secured, usesTLS := c.socket.Conn().(*tls.Conn); {
 	case usesTLS && !c.isRejected && !c.link.mesh.config.Credentials.IsTrustedReplica(secured.ConnectionState()):

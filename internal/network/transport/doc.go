@@ -13,9 +13,13 @@
 // # Redials
 //
 // An idle connection carries nothing. If data is unacknowledged and nothing has arrived for three ticks, or there is no
-// connection, a member dials once in each tick. A silent connection stays in use until a dial succeeds, so a paused
-// peer loses no message. Linux ends a connection whose peer has accepted no data for three minutes, and the members
-// then resend as after any reconnection.
+// connection, a member dials once in each tick. A silent connection stays in use until a dial succeeds, so a short
+// pause of the peer loses no message. Linux ends a connection whose peer has accepted no data for three minutes, and
+// the members then resend as after any reconnection.
+//
+// After a silence of 2 s a connection is stale: its next input replaces it and is ignored, and its unsent messages are
+// dropped. Each member then resends only what is still needed. A renewal that has outlasted a partition in a socket
+// buffer would otherwise extend the session of a client that has crashed meanwhile.
 //
 // A path can drop large packets without an ICMP message, which stops a connection at its first large message. If the
 // replacement of a silent connection is silent too, the next dial therefore limits the TCP segments of both directions.

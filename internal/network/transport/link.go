@@ -84,7 +84,10 @@ func (l *link) setCurrent(c *connection) {
 	l.current, l.queueTickCount = c, 0
 	l.publishProcessID()
 	l.publishSegmentSize()
-	if previous != nil {
+	if previous != nil && previous.isStale {
+		l.discardQueues()
+		previous.retire()
+	} else if previous != nil {
 		for lane := range l.queues {
 			if l.queues[lane].discardPartialMessage() {
 				previous.retire() // It could carry no further message of this lane.
@@ -106,7 +109,7 @@ func (l *link) refreshAddress() {
 
 // needsDial is also true for a silent connection. TCP backs off exponentially during a partition, and can stay
 // silent for as long again after it heals. A peer that is only slow or paused answers no new dial either, so it
-// keeps its connection and loses no message.
+// keeps its connection until that is stale.
 func (l *link) needsDial() bool {
 	return l.isUsed && (l.current == nil || l.current.silentTickCount >= timeoutTickCount) && l.isKnown()
 }

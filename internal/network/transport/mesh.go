@@ -27,6 +27,8 @@ const (
 	// process is not mistaken for the silence of a peer.
 	tickInterval     = 200 * time.Millisecond
 	timeoutTickCount = 3
+	// staleTickCount is the silence after which the delayed messages of a connection are dropped.
+	staleTickCount = 10
 	// maxDialsPerTick slows the retries of a replica that is cut off from a large cell.
 	maxDialsPerTick = 16
 	// WarningInterval separates the warnings whose rate the other side of a connection decides.
