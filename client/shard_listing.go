@@ -8,6 +8,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// maxConcurrentShardPages bounds the reads of one shardListing.
+const maxConcurrentShardPages = 8
+
 // shardListing combines the pages of a group's shards, each from another revision, with the events after them.
 type shardListing struct {
 	path       string
@@ -15,8 +18,8 @@ type shardListing struct {
 	// owners is indexed by shard. The element of a shard without an owner is nil or absent.
 	owners []*ShardOwner
 	pages  []shardPage
-	// pageToken is that of the next page.
-	pageToken string
+	// isDense says that most shards of the latest page have an owner.
+	isDense bool
 	// revision is that of the first page or of the last change. The pages reflect every change up to it.
 	revision Revision
 }
@@ -27,7 +30,26 @@ type shardPage struct {
 	revision Revision
 }
 
-func (l *shardListing) isComplete() bool { return len(l.pages) > 0 && l.pageToken == "" }
+func (l *shardListing) isComplete() bool { return l.getEndIndex() == math.MaxInt }
+
+// getEndIndex returns the first index that no page covers.
+func (l *shardListing) getEndIndex() int {
+	if len(l.pages) == 0 {
+		return 0
+	}
+	return l.pages[len(l.pages)-1].endIndex
+}
+
+// listNextPageTokens returns the pages that may be read concurrently. They leave no gap, because a token is an index
+// and a page spans at least wire.DefaultPageSize indexes. The pages of a sparse group would mostly overlap.
+func (l *shardListing) listNextPageTokens() []string {
+	tokens := []string{strconv.Itoa(l.getEndIndex())}
+	index := l.getEndIndex() + wire.DefaultPageSize
+	for ; l.isDense && index < l.shardCount && len(tokens) < maxConcurrentShardPages; index += wire.DefaultPageSize {
+		tokens = append(tokens, strconv.Itoa(index))
+	}
+	return tokens
+}
 
 func (l *shardListing) getOwner(index int) *ShardOwner {
 	if index < 0 || index >= len(l.owners) {
@@ -41,19 +63,22 @@ func (l *shardListing) setOwner(owner *ShardOwner) {
 	l.owners[owner.Index] = owner
 }
 
-// addPage retains the entries of page.
+// addPage retains the entries of page that no earlier page covers. page starts at or before getEndIndex.
 func (l *shardListing) addPage(page Page[ShardOwner], shardCount int) {
 	if len(l.pages) == 0 {
 		l.shardCount, l.revision = shardCount, page.Revision
 	}
+	startIndex, endIndex := l.getEndIndex(), math.MaxInt
 	for position := range page.Entries {
-		l.setOwner(&page.Entries[position])
+		if owner := &page.Entries[position]; owner.Index >= startIndex {
+			l.setOwner(owner)
+		}
 	}
-	endIndex := math.MaxInt
 	if page.NextPageToken != "" {
 		endIndex, _ = strconv.Atoi(page.NextPageToken)
 	}
-	l.pages, l.pageToken = append(l.pages, shardPage{endIndex, page.Revision}), page.NextPageToken
+	l.pages = append(l.pages, shardPage{max(startIndex, endIndex), page.Revision})
+	l.isDense = len(page.Entries) > 0 && endIndex-page.Entries[0].Index < 2*len(page.Entries)
 }
 
 // includesEvent reports whether a page reflects event. So will a page whose read has not begun.

@@ -36,3 +36,26 @@ func TestListingCombinesPagesWithTheEventsDuringItsLoad(t *testing.T) {
 	}
 	require.True(t, listing.applyEvents([]Event{{Type: GroupChanged, Path: "/g/shards", ShardCount: 5, Revision: 16}}))
 }
+
+func TestListingTakesEachShardFromTheFirstOfTheOverlappingPages(t *testing.T) {
+	listing := shardListing{path: "/g"}
+	require.Equal(t, []string{"0"}, listing.listNextPageTokens())
+	listing.addPage(Page[ShardOwner]{Entries: []ShardOwner{{Index: 0}}, NextPageToken: "1", Revision: 10}, 2500)
+	require.Equal(t, []string{"1", "1001", "2001"}, listing.listNextPageTokens())
+
+	listing.addPage(Page[ShardOwner]{Entries: []ShardOwner{{Index: 1}}, NextPageToken: "1500", Revision: 14}, 2500)
+	listing.addPage(Page[ShardOwner]{
+		Entries: []ShardOwner{{Index: 1499}, {Index: 1500}}, NextPageToken: "2200", Revision: 12,
+	}, 2500)
+	require.Nil(t, listing.getOwner(1499), "the shard was released at revision 13")
+	require.NotNil(t, listing.getOwner(1500))
+	require.True(t, listing.includesEvent(&Event{ShardIndex: 1499, Revision: 13}))
+	require.False(t, listing.includesEvent(&Event{ShardIndex: 1500, Revision: 13}))
+	require.Equal(t, []string{"2200"}, listing.listNextPageTokens())
+}
+
+func TestListingOfASparseGroupReadsOnePageAtATime(t *testing.T) {
+	listing := shardListing{path: "/g"}
+	listing.addPage(Page[ShardOwner]{Entries: []ShardOwner{{Index: 0}, {Index: 5}}, NextPageToken: "10"}, 100_000)
+	require.Equal(t, []string{"10"}, listing.listNextPageTokens())
+}

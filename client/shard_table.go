@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -27,8 +29,8 @@ type ShardTable struct {
 	changed chan struct{}
 }
 
-// maxEventsPerShardPage bounds the events that wait for the answer to the read of one page.
-const maxEventsPerShardPage = 1 << 16
+// maxEventsPerShardRead bounds the events that wait for the concurrent reads of pages.
+const maxEventsPerShardRead = 1 << 16
 
 var errShardTableClosed = fmt.Errorf("shard table or %w", ErrClosed)
 
@@ -143,7 +145,7 @@ func (t *ShardTable) followWatch(ctx context.Context, watcher *Watcher) error {
 func (t *ShardTable) load(ctx context.Context, watcher *Watcher) error {
 	listing := shardListing{path: t.path}
 	for !listing.isComplete() {
-		events, err := t.loadPage(ctx, watcher, &listing)
+		events, err := t.loadPages(ctx, watcher, &listing)
 		if err != nil {
 			return err
 		}
@@ -159,33 +161,43 @@ func (t *ShardTable) load(ctx context.Context, watcher *Watcher) error {
 	return nil
 }
 
-// loadPage adds the next page to listing, and returns the events that have arrived meanwhile. If they waited for the
+// loadPages adds the next pages to listing, and returns the events that have arrived meanwhile. If they waited for the
 // last page, the mass move of a large group would exceed the retained history, and the load would start again.
-func (t *ShardTable) loadPage(ctx context.Context, watcher *Watcher, listing *shardListing) ([]Event, error) {
-	var page Page[ShardOwner]
-	var shardCount int
+func (t *ShardTable) loadPages(ctx context.Context, watcher *Watcher, listing *shardListing) ([]Event, error) {
 	var events []Event
+	tokens := listing.listNextPageTokens()
+	pages, shardCounts := make([]Page[ShardOwner], len(tokens)), make([]int, len(tokens))
+	var reads errgroup.Group
+	for position, token := range tokens {
+		reads.Go(func() (err error) {
+			request := &wire.ListShards{Path: t.path, PageToken: token, PageSize: wire.DefaultPageSize}
+			pages[position], shardCounts[position], err = t.client.readShardPage(ctx, request)
+			return err
+		})
+	}
 	cursor, result := watcher.Cursor(), make(chan error, 1)
-	reading, finishRead := context.WithCancel(ctx)
+	reading, finishReads := context.WithCancel(ctx)
 	go func() {
-		defer finishRead()
-		var err error
-		page, shardCount, err = t.client.readShardPage(ctx, &wire.ListShards{Path: t.path, PageToken: listing.pageToken})
-		result <- err
+		defer finishReads()
+		result <- reads.Wait()
 	}()
 	// A failure of the watch recurs in the next call of Next, after the load.
-	for err := error(nil); err == nil && len(events) < maxEventsPerShardPage; {
+	for err := error(nil); err == nil && len(events) < maxEventsPerShardRead; {
 		var batch []Event
 		batch, err = watcher.Next(reading)
 		events = append(events, batch...)
 	}
-	err := <-result
-	if errors.Is(err, ErrNotFound) { // An absent group is empty as of cursor, after which the events continue.
-		*listing, page.Revision = shardListing{path: t.path}, cursor
-	} else if err != nil {
+	switch err := <-result; {
+	case errors.Is(err, ErrNotFound): // An absent group is empty as of cursor, after which the events continue.
+		*listing = shardListing{path: t.path}
+		listing.addPage(Page[ShardOwner]{Revision: cursor}, 0)
+	case err != nil:
 		return nil, err
+	default:
+		for position, page := range pages {
+			listing.addPage(page, shardCounts[position])
+		}
 	}
-	listing.addPage(page, shardCount)
 	return events, nil
 }
 

@@ -124,6 +124,32 @@ func TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore(t *testing
 	})
 }
 
+func TestTableReadsThePagesOfALargeGroupConcurrently(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const readDelay = 100 * time.Millisecond
+		g := newGroup(t, 6500)
+		g.addWorkers(2)
+		router, network := g.cell.Connect(client.Config{})
+		for _, index := range []int{0, 1001, 2000, 2001, 3002, 6499} { // The pages then overlap.
+			require.NoError(t, router.DisableShard(t.Context(), groupPath, index))
+		}
+		time.Sleep(settleTime)
+		network.SetFilter(func(message clienttest.Message) bool {
+			isPageRead := message.IsRequest() && message.Request.GetListShards() != nil
+			if isPageRead {
+				time.AfterFunc(readDelay, message.Deliver)
+			}
+			return !isPageRead
+		})
+		startedAt := time.Now()
+		table, err := router.OpenShardTable(t.Context(), groupPath)
+		require.NoError(t, err)
+		defer table.Close()
+		require.EqualValues(t, 2, time.Since(startedAt)/readDelay, "the first page precedes all others")
+		g.requireTable(table)
+	})
+}
+
 func TestAdministration(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g, ctx := newGroup(t, 0), t.Context()
