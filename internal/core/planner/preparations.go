@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/rookline/lockcell/internal/core/state/slab"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -38,15 +39,15 @@ func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
 // anew on a shard whose preparation was cancelled.
 func (r *round) resolvePreparations() {
 	var prepared []preparedShard
-	for _, index := range r.flaggedIndexes {
-		s := r.getShard(index)
+	for flagged, s := range r.iterateFlaggedShards() {
+		index := flagged.index
 		if !s.isPreparing() || s.set.kind != active || !r.canDecide(index) {
 			continue
 		}
-		owner, successor := r.findWorker(s.Owner), r.findWorker(s.Successor)
-		if owner.SessionID == 0 {
+		if flagged.owner == slab.None {
 			continue // It has left since the shard was read, and the successor has the shard.
 		}
+		owner, successor := r.getWorker(flagged.owner), r.getWorker(flagged.successor)
 		reason := s.Preparation.Reason
 		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
 		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned
@@ -87,7 +88,7 @@ func (r *round) revokePrepared(prepared []preparedShard) {
 			return cmp.Or(cmp.Compare(a.ownerID, b.ownerID), cmp.Compare(a.index, b.index))
 		})
 	}
-	limit := max(minRevocationLimit, (len(r.workers)+len(r.flaggedIndexes))/visitsPerRevocation)
+	limit := max(minRevocationLimit, (len(r.workers)+len(r.flaggedShards))/visitsPerRevocation)
 	for position, s := range prepared {
 		if position < limit && r.budget > 0 {
 			revoked := r.getShard(s.index)
@@ -129,10 +130,9 @@ func (r *round) markStandbyWorkers(crashed *worker) {
 // markSlowPreparations marks the workers with an unanswered preparation that is older than the last renewal of crashed.
 // It has already taken longer than the rest of that lease.
 func (r *round) markSlowPreparations(crashed *worker) {
-	for _, index := range r.flaggedIndexes {
-		if s := r.getShard(index); s.isPreparing() && !s.Preparation.IsPrepared &&
-			s.Preparation.StartedAt < crashed.RenewedAt {
-			r.findWorker(s.Successor).hasSlowPreparation = true
+	for flagged, s := range r.iterateFlaggedShards() {
+		if s.isPreparing() && !s.Preparation.IsPrepared && s.Preparation.StartedAt < crashed.RenewedAt {
+			r.getWorker(flagged.successor).hasSlowPreparation = true
 		}
 	}
 }

@@ -13,11 +13,14 @@ import (
 type round struct {
 	*group
 	workers []worker
-	// workerByID refers to the workers by their index plus one. The first call of findWorker builds it.
+	// workerByID refers to the workers by their index plus one. The first lookup builds it, and sessionIDs, which
+	// fits the CPU's cache.
 	workerByID slab.Index
+	sessionIDs []uint64
 	// These hold group.flagged and group.irregular in order.
-	flaggedIndexes, irregularIndexes []uint32
-	assignments                      []*wire.ShardAssignment
+	flaggedShards    []flaggedShard
+	irregularIndexes []uint32
+	assignments      []*wire.ShardAssignment
 	// revocations end the prepared moves. They follow the other assignments, because Plan paces them.
 	revocations []*wire.ShardAssignment
 	// The round may make budget more assignments, start moveBudget more moves and add claimBudget more claims.
@@ -77,32 +80,35 @@ func groupByReceiver(assignments []*wire.ShardAssignment) {
 func newRound(g *group, minBudget int) *round {
 	g.workerBuffer = slices.Grow(g.workerBuffer[:0], len(g.Workers))
 	r := &round{
-		group: g, workers: g.workerBuffer[:len(g.Workers)],
-		flaggedIndexes: g.flagged.listIndexes(), irregularIndexes: g.irregular.listIndexes(),
+		group: g, workers: g.workerBuffer[:len(g.Workers)], irregularIndexes: g.irregular.listIndexes(),
 		moveBudget: int(g.GetMoveLimit()), claimBudget: g.FreeClaimCount,
 	}
+	r.flaggedShards = r.listFlaggedShards()
 	// A backlog fills the last command too, so the next round follows without a pause.
-	furtherCommandCount := (assignmentsPerWorker*len(r.workers) + len(r.flaggedIndexes)) / MaxAssignmentsPerPlan
+	furtherCommandCount := (assignmentsPerWorker*len(r.workers) + len(r.flaggedShards)) / MaxAssignmentsPerPlan
 	r.budget = minBudget + furtherCommandCount*MaxAssignmentsPerPlan
 	r.initializeWorkers()
-	for _, index := range r.flaggedIndexes {
-		s := g.getShard(index)
+	for flagged, s := range r.iterateFlaggedShards() {
 		if s.IsStuck(g.LeaseClock, g.ReleaseTimeout) {
-			owner := r.findWorker(s.Owner)
+			owner := r.getWorker(flagged.owner)
 			owner.health = max(owner.health, unresponsive)
 		} else if s.IsRevoked || s.isPreparing() && s.Preparation.Reason != wire.Event_WORKER_UNRESPONSIVE {
 			r.moveBudget--
 		}
 		if s.set.kind == active {
-			r.updateAssignee(s)
+			r.updateAssignee(flagged, s)
 		}
 	}
 	return r
 }
 
 // updateAssignee records what a flagged shard shows about the health of its assignee.
-func (r *round) updateAssignee(s *shard) {
-	assignee := r.findWorker(s.getAssignee())
+func (r *round) updateAssignee(flagged flaggedShard, s *shard) {
+	reference := flagged.owner
+	if s.getAssignee() == s.Successor {
+		reference = flagged.successor
+	}
+	assignee := r.getWorker(reference)
 	if s.Successor != 0 || r.isUnconfirmed(s) {
 		assignee.unconfirmedCount++
 	}
@@ -110,7 +116,7 @@ func (r *round) updateAssignee(s *shard) {
 	assignee.hasFailureRecords = assignee.hasFailureRecords || s.Failure.ExpiresAt != 0
 	if r.hasFailed(s) {
 		r.failedShardCount++
-		r.findWorker(s.Owner).isOnProbation = true
+		r.getWorker(flagged.owner).isOnProbation = true
 		if s.Successor == 0 {
 			assignee.failedCount++
 		}
@@ -165,18 +171,28 @@ func (r *round) initializeWorkers() {
 
 // findWorker returns a worker outside the group if there is none with sessionID, such as for 0.
 func (r *round) findWorker(sessionID uint64) *worker {
+	return r.getWorker(r.findWorkerReference(sessionID))
+}
+
+func (r *round) findWorkerReference(sessionID uint64) slab.Reference {
 	if cap(r.workerByID) == 0 {
+		r.sessionIDs = make([]uint64, len(r.Workers))
 		r.workerByID = slab.BuildIndex(len(r.Workers), func(reference slab.Reference) (uint32, bool) {
-			return slab.HashKey(r.Workers[reference-1].SessionID), true
+			r.sessionIDs[reference-1] = r.Workers[reference-1].SessionID
+			return slab.HashKey(r.sessionIDs[reference-1]), true
 		})
 	}
-	found := r.workerByID.Find(slab.HashKey(sessionID), func(reference slab.Reference) bool {
-		return r.Workers[reference-1].SessionID == sessionID
+	return r.workerByID.Find(slab.HashKey(sessionID), func(reference slab.Reference) bool {
+		return r.sessionIDs[reference-1] == sessionID
 	})
-	if found == slab.None {
+}
+
+// getWorker returns a worker outside the group for slab.None.
+func (r *round) getWorker(reference slab.Reference) *worker {
+	if reference == slab.None {
 		return &worker{WorkerView: &absentWorker}
 	}
-	return &r.workers[found-1]
+	return &r.workers[reference-1]
 }
 
 func (r *round) addAssignment(assignment *wire.ShardAssignment) {
