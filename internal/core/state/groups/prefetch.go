@@ -39,10 +39,12 @@ func (p *prefetchState) addShard(g *group, index uint32) {
 func (p *prefetchState) loadShards() {
 	for _, shard := range p.shards {
 		block, offset := &shard.group.blocks[shard.index/ShardsPerBlock], shard.index%ShardsPerBlock
-		if block.claims != nil && block.ownerSessions != nil && block.shardVersions != nil {
-			cpucache.PrefetchAll(&block.claims[offset])
-			cpucache.Prefetch(&block.ownerSessions[offset])
-			cpucache.Prefetch(&block.shardVersions[offset])
+		// After a call, the compiler would check a field for nil again, by waiting for the first byte of its array.
+		claims, ownerSessions, shardVersions := block.claims, block.ownerSessions, block.shardVersions
+		if claims != nil && ownerSessions != nil && shardVersions != nil {
+			cpucache.PrefetchAll(&claims[offset])
+			cpucache.Prefetch(&ownerSessions[offset])
+			cpucache.Prefetch(&shardVersions[offset])
 		}
 	}
 	for _, shard := range p.shards {

@@ -54,7 +54,8 @@ func (g *group) setClaims(index uint32, claims workerClaims) {
 		packed.successor = claims.successor.slot
 	}
 	g.countShard(index, -1)
-	block.claims[index%ShardsPerBlock], block.ownerSessions[index%ShardsPerBlock] = packed, ownerSession
+	slab.RequirePage(block.claims)[index%ShardsPerBlock] = packed
+	slab.RequirePage(block.ownerSessions)[index%ShardsPerBlock] = ownerSession
 	g.countShard(index, 1)
 }
 

@@ -298,7 +298,7 @@ func (t *Table) markShardChanged(g *group, index uint32) {
 	if block.shardVersions == nil {
 		block.shardVersions = new([ShardsPerBlock]uint64)
 	}
-	block.version, block.shardVersions[index%ShardsPerBlock] = t.version, t.version
+	block.version, slab.RequirePage(block.shardVersions)[index%ShardsPerBlock] = t.version, t.version
 }
 
 // reserveBlocks makes g.blocks cover shardCount shards.

@@ -45,11 +45,11 @@ func (s *Slab[Record]) Allocate() (Reference, *Record) {
 
 // Get returns the record r, which must not be None.
 func (s *Slab[Record]) Get(r Reference) *Record {
-	return &requirePage(s.pages[r/slabPageRecords])[r%slabPageRecords]
+	return &RequirePage(s.pages[r/slabPageRecords])[r%slabPageRecords]
 }
 
-// requirePage replaces the compiler's check for nil, which loads the first byte of the page: one more cache miss.
-func requirePage[Page any](page *Page) *Page {
+// RequirePage replaces the compiler's check for nil, which loads the first byte of the page: one more cache miss.
+func RequirePage[Page any](page *Page) *Page {
 	if page == nil {
 		panic("page is nil")
 	}
@@ -146,7 +146,7 @@ func (a *Arena) Get(s Span) []byte {
 	if s.length == 0 {
 		return nil
 	}
-	return requirePage(a.pages[s.firstUnit/arenaUnitsPerPage])[s.firstUnit%arenaUnitsPerPage*arenaUnitBytes:][:s.length]
+	return RequirePage(a.pages[s.firstUnit/arenaUnitsPerPage])[s.firstUnit%arenaUnitsPerPage*arenaUnitBytes:][:s.length]
 }
 
 // Release makes the block of s available again.
