@@ -126,13 +126,20 @@ func (c *Cell) AddStandby() *Replica {
 	standby.Peers = maps.Clone(standby.Peers)
 	standby.Peers[standby.Name] = standby.PeerAddress
 	if len(c.proxies) > 0 {
-		proxyAddresses, err := c.ports.ReserveAddresses()
-		require.NoError(c.t, err)
-		standby.Peers[standby.Name] = proxyAddresses.PeerAddress
-		c.startProxy(standby.Name, proxyAddresses.PeerAddress, standby.PeerAddress)
+		c.ProxySubscriber(standby)
 	}
 	c.Standbys = append(c.Standbys, standby)
 	return standby
+}
+
+// ProxySubscriber lets SetRules affect the connections to a gateway that has not started.
+func (c *Cell) ProxySubscriber(member *Replica) {
+	c.t.Helper()
+	proxyAddresses, err := c.ports.ReserveAddresses()
+	require.NoError(c.t, err)
+	member.Peers = maps.Clone(member.Peers)
+	member.Peers[member.Name] = proxyAddresses.PeerAddress
+	c.startProxy(member.Name, proxyAddresses.PeerAddress, member.PeerAddress)
 }
 
 func (c *Cell) newSubscriber(name, role string) *Replica {
