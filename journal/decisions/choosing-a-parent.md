@@ -82,11 +82,24 @@ A relay's own clients had a median of 16 ms, and those of its children 26. We th
 With 100,000 workers its median was 29 and 32 ms, against 29 and 30 with relays. The voters lost 1 to 3 of their 8 cores to steal, so their children left for other zones, and the traffic between zones was 75-172 MB/s against 42-80.
 In the simulator, large writes on narrow links fell from 2,300 to 525 kB/s, because a backup sent each entry eight times. The next commit removes it.
 
+## How many relays
+
+At twenty times the rates the log has 34 MB/s. With three relays for twenty gateways in one zone, each relay sent 140-165 MB/s and had under one idle core, while their children had two and the backups one child each.
+Each row is one short run on the same 4-core machines, at an offered load of 410,000 operations a second.
+
+| Relays | Operations a second | Busiest parent |
+|---|---|---|
+| 3, with up to seven children each | 316,000 | A relay, 165 MB/s |
+| 5, with three children each | 361,000 | A backup, 153 MB/s; relays 73-107 |
+| 12, three for each backup | 370,000 | A backup, 223 MB/s |
+
+We chose three children, because twelve relays leave the backups no headroom. A zone whose backups cannot serve that many relays keeps fewer, so that the log enters it no more often than before.
+
 ## The rules in full
 
 | Topic | Rule |
 |---|---|
-| [Candidates](../../internal/core/topology/tree.go) | Each subscriber derives them from the list of members: the relays of its zone, the voters of its zone, and then the other voters. A zone has relays once it has over two gateways, and over three for each backup |
+| [Candidates](../../internal/core/topology/tree.go) | Each subscriber derives them from the list of members: the relays of its zone, the voters of its zone, and then the other voters. A zone has relays once it has over two gateways, and over three for each backup. A relay has three children while the backups of its zone can serve the relays, and otherwise up to seven |
 | [Failure of a parent](../../internal/core/topology/selector.go) | A subscriber also gets the heartbeats of up to three other candidates. It changes at once when its parent crashes, is silent, or is 30 ms behind another candidate. These timeouts grow while all candidates are slow, or while entries take long to arrive. Changes in quick succession back off to one in 2 s. The primary is a parent only if no backup can be |
 | [Review of a parent](../../internal/core/topology/review.go) | About twice a second, a subscriber leaves a working parent for a much faster or nearer candidate, or for one with two children fewer. A former primary gets no children for 10 s, so it wins the next election and repeated failovers move no child |
 | [Slow parent](../../internal/core/topology/delay.go) | A subscriber measures how much later than the first candidate each one reports a new index. A candidate is slow if that delay is 10 ms more than another's, and two to four times as long, for 1.4 s. No child moves to a parent whose own children wait as long for their entries. It gets no children back for 10 s, or for up to 5 minutes if that recurs |

@@ -27,7 +27,7 @@ func listMembers(gatewayCount, zoneCount int) (members []Member) {
 
 func TestRelaysAreUsedOnlyWhereTheVotersWouldHaveManyChildren(t *testing.T) {
 	for _, test := range []struct{ gatewayCount, zoneCount, expectedVoterChildCount int }{
-		{4, 1, 4}, {12, 1, 12}, {13, 1, 2}, {20, 1, 3}, {64, 1, 8}, {6, 3, 6}, {24, 3, 6},
+		{4, 1, 4}, {12, 1, 12}, {13, 1, 4}, {20, 1, 5}, {64, 1, 12}, {6, 3, 6}, {24, 3, 6}, {48, 3, 8},
 	} {
 		members, voterChildCount := listMembers(test.gatewayCount, test.zoneCount), 0
 		isVoterChild := map[string]bool{}

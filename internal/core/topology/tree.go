@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// maxVoterChildCount is the mean number of gateways that the voters of a zone serve without relays.
-	maxVoterChildCount = 3
-	// maxRelayChildCount is the mean number of children of a relay.
+	// preferredChildCount is the mean number of children of a backup, and of a relay while the backups of its zone can
+	// serve enough relays.
+	preferredChildCount = 3
+	// maxRelayChildCount is the mean number of children of a relay otherwise. Each further relay would take the log
+	// from another zone.
 	maxRelayChildCount = 7
 	// minRelayCount gives the children of a relay a second parent in their zone.
 	minRelayCount = 2
@@ -60,12 +62,16 @@ func listRelays(zone string, members []Member) []string {
 			gateways = append(gateways, member.Name)
 		}
 	}
-	backupCount := voterCount - 1 // Any of them can be the primary.
-	if len(gateways) <= max(maxVoterChildCount*backupCount, minRelayCount) {
+	backupCapacity := preferredChildCount * (voterCount - 1) // Any of them can be the primary.
+	if len(gateways) <= max(backupCapacity, minRelayCount) {
 		return nil
 	}
+	countRelays := func(childCount int) int { return (len(gateways) + childCount) / (1 + childCount) }
+	relayCount := max(
+		minRelayCount, countRelays(maxRelayChildCount), min(countRelays(preferredChildCount), backupCapacity),
+	)
 	slices.SortFunc(gateways, newHashOrder(zone))
-	return gateways[:max(minRelayCount, (len(gateways)+maxRelayChildCount)/(1+maxRelayChildCount))]
+	return gateways[:relayCount]
 }
 
 func listCandidates(self Member, members []Member, isEligibleGateway func(name string) bool) []Member {
