@@ -7,7 +7,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/node"
-	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -71,7 +70,7 @@ func (s *server) HandleStream(peer string, isRestricted bool, stream net.Conn) {
 
 // HandlePartialLogMessage implements transport.Handler.
 func (s *server) HandlePartialLogMessage(peer string) {
-	s.inbox.PutWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) { core.ReportPartialAppend(peer) }})
+	s.inbox.PutWithoutWakeup(node.PartialAppend{Peer: peer})
 }
 
 // HandlePeerDown implements transport.Handler.

@@ -147,6 +147,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [known-4: full links put healthy sessions in jeopardy (open)](known-4-jeopardy-on-full-links.md)
 - [known-7: operations did not finish under overload through gateways (not reproduced as a hang)](known-7-overload-through-gateways.md)
 - [operator-3: a quota read looped in an old primary](operator-3-relayed-quota-read.md)
+- [slow-link: a subscriber behind a slow link changed its parent without end (narrowed, open)](slow-link-subscriber-never-catches-up.md)
 - [windows-1: writes that timed out lengthened the primary's queue, and starved the renewals](windows-1-expired-writes-starve-renewals.md)
 
 ## Shard groups

@@ -81,6 +81,15 @@ type Func func(*Node)
 
 func (f Func) applyTo(n *Node) { f(n) }
 
+// PartialAppend says that more of a message with log entries has arrived from Peer.
+type PartialAppend struct{ Peer string }
+
+func (p PartialAppend) applyTo(n *Node) {
+	if n.replica != nil {
+		n.replica.Member.ReportPartialAppend(p.Peer)
+	}
+}
+
 // CoreFunc is a Func for the voter Replica, or for any voter if that is nil. It is dropped unless that is attached.
 type CoreFunc struct {
 	Replica *Replica

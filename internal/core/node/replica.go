@@ -37,6 +37,7 @@ type Member interface {
 	Advance(now time.Duration)
 	Step(peer string, message *peerwire.PeerMessage)
 	ReportPeerDown(peer string)
+	ReportPartialAppend(peer string)
 	SetDamage(cause error)
 	FinishApply(batches []*logwire.CommittedBatch, output *state.Output)
 	ResetState(position state.Position)

@@ -129,6 +129,9 @@ func (c *Core) Step(peer string, message *peerwire.PeerMessage) {
 // ReportPeerDown reports that the process of the member called peer has ended.
 func (c *Core) ReportPeerDown(peer string) { c.parents.ReportDown(peer, c.now) }
 
+// ReportPartialAppend reports that a page of entries from peer is arriving.
+func (c *Core) ReportPartialAppend(peer string) { c.parents.RecordPartialPage(peer, c.now) }
+
 // ReportReconnect reports that messages to or from peer may have been lost.
 func (c *Core) ReportReconnect(peer string) {
 	if peer == c.parent.Name {

@@ -57,6 +57,8 @@ type candidate struct {
 	status      *peerwire.ParentStatus
 	heardAt     time.Duration
 	isContacted bool
+	// partialPageAt is when a part of a large page last arrived from the candidate.
+	partialPageAt time.Duration
 	// The candidate has yet to reach targetIndex, which a peer had confirmed at targetSetAt. It is 0 if
 	// no peer is ahead.
 	targetIndex uint64
@@ -102,6 +104,8 @@ type Selector struct {
 	routedAt time.Duration
 	// The parent is kept during hold, unless it is unusable.
 	hold backoff
+	// backlogIndex is the highest that a contact had confirmed at the latest change of a usable parent.
+	backlogIndex uint64
 	// The current window of the delay meters began at windowStartedAt, when the best contact had windowStartIndex.
 	windowStartedAt      time.Duration
 	windowStartIndex     uint64
@@ -158,6 +162,13 @@ func (c *candidate) recordRoundTrip(now, sample time.Duration) {
 	}
 }
 
+// RecordPartialPage takes the arrival of a part of a large page from the member called name.
+func (s *Selector) RecordPartialPage(name string, now time.Duration) {
+	if c := s.find(name); c != nil {
+		c.partialPageAt = now
+	}
+}
+
 // ReportDown reports that the process of the member called name has ended.
 func (s *Selector) ReportDown(name string, now time.Duration) {
 	if c := s.find(name); c != nil && c.status != nil {
@@ -196,13 +207,15 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 			best = c
 		}
 	}
-	best = s.applyBackoff(best, now)
-	if best == s.parent && best != nil && best.grade == gradeHealthy && now >= max(s.reviewAt, s.hold.endsAt) {
+	isHeld := now < s.hold.endsAt || s.isReceivingBacklog(now, nextIndex)
+	best = s.applyBackoff(best, now, isHeld)
+	if best == s.parent && best != nil && best.grade == gradeHealthy && now >= s.reviewAt && !isHeld {
 		best = s.reviewParent(now)
 	}
 	var changeReason string
 	if s.parent != nil && s.parent != best {
 		changeReason = changeReasonByGrade[s.parent.grade]
+		s.backlogIndex = max(bestIndex, s.parent.status.GetConfirmed().GetIndex())
 	}
 	s.parent = best
 	if best == nil {
@@ -216,13 +229,20 @@ func (s *Selector) Select(now time.Duration, nextIndex uint64) Parent {
 	return Parent{best.Name, best.status, best.grade == gradeSilentParent, changeReason}
 }
 
+// isReceivingBacklog reports whether the parent is still sending the entries that the previous parent did not deliver.
+// The subscriber's own link is then the limit, and a further parent would add the same entries to that link.
+func (s *Selector) isReceivingBacklog(now time.Duration, nextIndex uint64) bool {
+	return s.parent != nil && nextIndex <= s.backlogIndex && s.parent.partialPageAt != 0 &&
+		now-s.parent.partialPageAt < maxHoldTime
+}
+
 // applyBackoff returns best, or the parent if that is held. On full links every candidate is late or silent in turn,
 // and each change resends commands and entries. Changes in quick succession therefore double the time to the next one.
-func (s *Selector) applyBackoff(best *candidate, now time.Duration) *candidate {
+func (s *Selector) applyBackoff(best *candidate, now time.Duration, isHeld bool) *candidate {
 	switch {
 	case best == s.parent, s.parent == nil, s.parent.grade == gradeUnusable:
 		return best
-	case now < s.hold.endsAt:
+	case isHeld:
 		return s.parent
 	}
 	s.hold.restart(now, backoffLimits{

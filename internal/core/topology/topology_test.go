@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -70,6 +71,8 @@ type selectorFixture struct {
 	roundTripByName map[string]time.Duration
 	changeCount     int
 	parent          Parent
+	// missingIndex is the first entry that the subscriber lacks, or 0 if it is current.
+	missingIndex uint64
 }
 
 const heartbeatInterval = 10 * time.Millisecond
@@ -110,7 +113,7 @@ func (f *selectorFixture) run(duration time.Duration) {
 			}
 		})
 		previous := f.parent.Name
-		f.parent = f.Select(f.now, f.index)
+		f.parent = f.Select(f.now, cmp.Or(f.missingIndex, f.index))
 		if f.parent.Name != previous {
 			f.changeCount++
 		}
@@ -131,6 +134,21 @@ func TestSubscriberContactsTheBackupsAndLeavesALateParentForGood(t *testing.T) {
 	clear(f.delayByName)
 	f.run(time.Minute)
 	require.Equal(t, 1, f.changeCount)
+}
+
+// On a slow link of the subscriber, the statuses of every parent wait behind its entries.
+func TestSubscriberKeepsTheSecondParentWhileItsBacklogArrives(t *testing.T) {
+	f := newSelectorFixture()
+	f.missingIndex = f.index
+	for range time.Minute / heartbeatInterval {
+		f.silentName = f.parent.Name
+		f.RecordPartialPage(f.parent.Name, f.now)
+		f.run(heartbeatInterval)
+	}
+	require.Equal(t, 1, f.changeCount)
+
+	f.run(maxHoldTime + heartbeatInterval)
+	require.Equal(t, 2, f.changeCount, "the subscriber must leave a silent parent whose entries no longer arrive")
 }
 
 func TestSubscriberLeavesContactsThatAreCutOffTogether(t *testing.T) {
