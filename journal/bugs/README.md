@@ -20,6 +20,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [consensus-6: a second cold start repeated a sequencer](consensus-6-cold-start-repeats-sequencers.md)
 - [consensus-7: an earlier continuity record verified a reverted disk](consensus-7-earlier-record-verifies-reverted-disk.md)
 - [consensus-8: `init` after a wipe granted a lock that was still held](consensus-8-init-after-wipe-grants-held-lock.md)
+- [A member of another cell made a wiped cell lose its generation](continuity-record-of-another-cell.md)
 - [elections-1: a removed voter reported a clone](elections-1-removed-voter-reports-a-clone.md)
 - [elections-2: a crash loop of the voter with the longest log blocks a cold start (open)](elections-2-crash-loop-blocks-cold-start.md)
 - [fences-1: a late vote split the first commit, and removed a fence early](fences-1-late-vote-splits-the-first-commit.md)

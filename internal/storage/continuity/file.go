@@ -34,6 +34,8 @@ type File struct {
 	replacesMember bool
 	// counterOffset is the highest in the earlier records of the data directory.
 	counterOffset uint64
+	// inheritedPaths are the earlier records of the data directory. The first Save replaces them.
+	inheritedPaths []string
 	// hasRestoreFailed limits the log to one warning for each removal.
 	hasRestoreFailed bool
 }
@@ -50,11 +52,11 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 			return Record{}, false, err
 		}
 		// A record that this start does not update would later verify an old disk.
-		if removalErr := RemoveFiles(f.directory, f.dataDirectory); removalErr != nil {
-			return Record{}, false, fmt.Errorf("an earlier record can be neither updated nor removed; check --runtime-dir: %w", removalErr)
+		if err := visitFiles(f.directory, f.dataDirectory, invalidateFile); err != nil {
+			return Record{}, false, fmt.Errorf("cannot update or invalidate a record; check --runtime-dir: %w", err)
 		}
 		f.logger.Warn("cannot keep a continuity record, so the disk is unverified after every restart; check --runtime-dir", "error", err)
-		return Record{}, false, nil
+		return Record{ReplacesMember: f.replacesMember, CounterOffset: f.counterOffset}, false, nil
 	}
 	record, f.sequence = readLatestSlot(f.mapping)
 	record.CounterOffset = f.counterOffset
@@ -64,10 +66,15 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 
 // Save implements Store.
 func (f *File) Save(record Record) {
-	if f.mapping != nil {
-		f.sequence++
-		writeSlot(f.mapping, f.sequence, record)
+	if f.mapping == nil {
+		return
 	}
+	f.sequence++
+	writeSlot(f.mapping, f.sequence, record)
+	for _, path := range f.inheritedPaths {
+		_ = os.Remove(path) // It has been invalidated, so it is harmless if it remains.
+	}
+	f.inheritedPaths = nil
 }
 
 // Restore implements Store. logind's RemoveIPC deletes a user's files in /dev/shm when that user logs out.
@@ -145,7 +152,7 @@ func (f *File) mapFile(raftID uint64) error {
 			f.counterOffset = max(f.counterOffset, other.record.CounterOffset)
 		}
 	}
-	f.file, err = openFile(f.directory, f.self, storedByPath)
+	f.file, err = f.openFile(storedByPath)
 	if err != nil {
 		return err
 	}
@@ -172,31 +179,43 @@ func lockAndMapFile(file *os.File) ([]byte, error) {
 	return mapping, os.NewSyscallError("mmap", err)
 }
 
-// openFile opens or creates the file of self. It removes the files that this start makes obsolete, and those
-// of replicas that were deleted together with their parent directory, as temporary cells are.
-func openFile(directory string, self owner, storedByPath map[string]storedFile) (*os.File, error) {
+// openFile opens or creates the file of f.self, and invalidates the files that this start makes obsolete. It removes
+// no file, even if its data directory is absent: the next cell at that path needs its generation and grant delay.
+func (f *File) openFile(storedByPath map[string]storedFile) (*os.File, error) {
 	var ownPaths []string
 	for path, other := range storedByPath {
-		if other.owner == self {
+		if other.owner == f.self {
 			ownPaths = append(ownPaths, path)
 		}
 	}
-	var err error
 	for path, other := range storedByPath {
-		_, parentErr := os.Stat(filepath.Dir(other.dataDirectory))
-		isObsolete := other.raftID == self.raftID || other.dataDirectory == self.dataDirectory || errors.Is(parentErr, os.ErrNotExist)
-		if isObsolete && (other.owner != self || len(ownPaths) > 1) {
-			err = errors.Join(err, os.RemoveAll(path))
+		isObsolete := other.raftID == f.self.raftID || other.dataDirectory == f.self.dataDirectory
+		if !isObsolete || other.owner == f.self && len(ownPaths) == 1 {
+			continue
+		}
+		if err := invalidateFile(path); err != nil {
+			return nil, err
+		}
+		if other.dataDirectory == f.self.dataDirectory {
+			f.inheritedPaths = append(f.inheritedPaths, path)
 		}
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case len(ownPaths) == 1:
+	if len(ownPaths) == 1 {
 		return openPrivateFile(ownPaths[0])
-	default:
-		return createFile(directory, self)
 	}
+	return createFile(f.directory, f.self)
+}
+
+// invalidateFile sets the Raft ID of the file at path to 0, which no replica has, so that its record verifies no disk.
+func invalidateFile(path string) error {
+	file, err := openPrivateFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, wordBytes), raftIDOffset)
+	return errors.Join(err, file.Close())
 }
 
 func createFile(directory string, self owner) (*os.File, error) {
@@ -213,6 +232,11 @@ func createFile(directory string, self owner) (*os.File, error) {
 
 // RemoveFiles deletes from directory the record of the stopped replica with dataDirectory, as a reboot does.
 func RemoveFiles(directory, dataDirectory string) error {
+	return visitFiles(directory, dataDirectory, os.RemoveAll)
+}
+
+// visitFiles calls visit with the path of each record of the stopped replica with dataDirectory.
+func visitFiles(directory, dataDirectory string, visit func(path string) error) error {
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {
 		return err
@@ -220,7 +244,7 @@ func RemoveFiles(directory, dataDirectory string) error {
 	storedByPath, err := listUnlockedFiles(directory)
 	for path, replica := range storedByPath {
 		if replica.dataDirectory == dataDirectory {
-			err = errors.Join(err, os.RemoveAll(path))
+			err = errors.Join(err, visit(path))
 		}
 	}
 	return err

@@ -72,13 +72,49 @@ func TestStartRemovesOnlyObsoleteRecords(t *testing.T) {
 		"erased disk":     {owner{2, parent + "/first"}, false},
 	} {
 		directory := createRuntimeDirectory(t)
-		require.False(t, runReplica(t, directory, owner{3, parent + "/deleted/data"}), name)
 		require.False(t, runReplica(t, directory, first), name)
 		require.Equal(t, c.other == first, runReplica(t, directory, c.other), name)
 		require.Equal(t, c.expected, runReplica(t, directory, first), name)
 		require.NoError(t, RemoveFiles(directory, first.dataDirectory))
 		require.NoError(t, RemoveFiles(directory, c.other.dataDirectory))
 		require.Empty(t, listPaths(t, directory), name)
+	}
+}
+
+func TestDataDirectoryKeepsItsGenerationAndGrantDelay(t *testing.T) {
+	parent := t.TempDir()
+	wiped := owner{1, parent + "/deleted/data"}
+	saved := testRecord
+	saved.CounterOffset = 3 << 45
+	for name, runOtherStart := range map[string]func(directory string){
+		"another cell":    func(directory string) { runReplica(t, directory, owner{2, parent + "/other"}) },
+		"moved directory": func(directory string) { runReplica(t, directory, owner{1, parent + "/moved"}) },
+		"start that ends before its first save": func(directory string) {
+			file := newTestFile(directory, wiped.dataDirectory)
+			_, _, err := file.Load(2)
+			require.NoError(t, errors.Join(err, file.Close()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := createRuntimeDirectory(t)
+			file := newTestFile(directory, wiped.dataDirectory)
+			_, _, err := file.Load(wiped.raftID)
+			require.NoError(t, err)
+			file.Save(saved)
+			require.NoError(t, file.Close())
+
+			runOtherStart(directory)
+
+			file = newTestFile(directory, wiped.dataDirectory)
+			record, found, err := file.Load(3)
+			require.NoError(t, err)
+			require.False(t, found)
+			require.Equal(t, Record{ReplacesMember: true, CounterOffset: saved.CounterOffset}, record)
+			file.Save(record)
+			require.NoError(t, file.Close())
+			require.NoError(t, errors.Join(RemoveFiles(directory, parent+"/other"), RemoveFiles(directory, parent+"/moved")))
+			require.Len(t, listPaths(t, directory), 1, "a data directory has one record")
+		})
 	}
 }
 
