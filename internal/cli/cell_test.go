@@ -128,7 +128,7 @@ func TestMemberCommands(t *testing.T) {
 	cell, runner := startStableCell(t)
 	runner.waitForOutput(health.StateHealthy, "status")
 	backups := cell.WaitForBackups()
-	runner.getOutput("member", "check-stop", backups[0].Name)
+	require.Contains(t, runner.getOutput("member", "check-stop", backups[0].Name), backups[0].Name+" can be stopped")
 	runner.getOutput("member", "transfer-primary", backups[0].Name)
 	require.Equal(t, backups[0], cell.WaitForPrimary())
 

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/server"
 )
 
 const (
@@ -103,8 +104,8 @@ func newCertIssueCommand() *cobra.Command {
 		},
 	}
 	flags.register(command, pki.DefaultCertificateValidity)
-	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator, replica, gateway or standby")
-	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil, "DNS names and IP `addresses` of a member's HTTP API, besides loopback")
+	command.Flags().StringVar(&flags.role, "role", string(pki.RoleClient), "client, operator, replica (or voter), gateway or standby")
+	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil, "DNS names and IP `addresses` of a member's HTTP API, besides localhost, 127.0.0.1 and ::1")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "`directory` for the new files (default: --ca-dir)")
 	return command
 }
@@ -118,6 +119,9 @@ func (f *issueFlags) issueCertificate(output io.Writer, name string) error {
 		return err
 	}
 	request := pki.CertificateRequest{Name: name, Role: pki.Role(strings.ToLower(f.role)), Hosts: f.hosts, Validity: validity}
+	if request.Role == server.RoleVoter {
+		request.Role = pki.RoleReplica
+	}
 	if request.Role.ServesClients() {
 		request.Hosts = append(request.Hosts, "localhost", "127.0.0.1", "::1")
 		slices.Sort(request.Hosts)
@@ -128,7 +132,9 @@ func (f *issueFlags) issueCertificate(output io.Writer, name string) error {
 		return fmt.Errorf("read the CA (select one with --ca-dir, or run \"lockcell cert create-ca\"): %w", err)
 	}
 	issued, err := pki.IssueCertificate(authority, request)
-	if err != nil {
+	if errors.Is(err, pki.ErrUnknownRole) {
+		return newUsageError("%w", err)
+	} else if err != nil {
 		return err
 	}
 	return saveKeyPair(output, issued, cmp.Or(f.outputDirectory, f.caDirectory), name)

@@ -26,15 +26,27 @@ var failureKinds = map[wire.Code]struct {
 	wire.Code_SESSION_EXPIRED:   {exitNotFound, "'lockcell session ls' lists the open sessions."},
 	wire.Code_REVISION_MISMATCH: {exitConditionFailed, "Read the file and its modify revision again with 'lockcell get --json'."},
 	wire.Code_STALE_SEQUENCER:   {exitConditionFailed, "That grant has ended; 'lockcell locks history' shows when and why."},
-	wire.Code_LOCK_HELD:         {exitLockHeld, "'lockcell locks show' names the holder and the waiters."},
-	wire.Code_HISTORY_COMPACTED: {exitFailure, "Choose a later point. 'lockcell history retain' keeps more history."},
-	wire.Code_UNAUTHENTICATED:   {exitAccessDenied, "Check --tls-ca, --tls-cert and --tls-key; 'lockcell cert' issues certificates."},
+	wire.Code_LOCK_HELD:         {exitLockHeld, "'lockcell locks show' names any holder, and 'lockcell status' any grant delay."},
+	wire.Code_HISTORY_COMPACTED: {exitFailure, "Choose a later point: a number is a revision, and an age needs a unit. 'lockcell history retain' keeps more history."},
+	wire.Code_UNAUTHENTICATED:   {exitAccessDenied, "Check --tls-ca, --tls-cert and --tls-key. A member logs why it rejects a certificate, and 'lockcell cert' issues one."},
 	wire.Code_PERMISSION_DENIED: {exitAccessDenied, "An operator can grant access with 'lockcell acl set'."},
 	wire.Code_QUOTA_EXCEEDED:    {exitFailure, "'lockcell quota show' reports the usage, and 'lockcell quota set' raises a limit. 'lockcell status' names full disks."},
 	wire.Code_UNAVAILABLE:       {exitUnavailable, "'lockcell status' names the cause. Retry, or raise --timeout."},
 	wire.Code_OVERLOADED:        {exitUnavailable, "Retry later, or raise --timeout."},
 	wire.Code_OUTCOME_UNKNOWN:   {exitOutcomeUnknown, "Check whether the change took effect before you repeat it."},
 }
+
+// hintsByMessage replace the hint of an error whose message contains text.
+var hintsByMessage = []struct{ text, hint string }{
+	{wire.RestrictedGatewayText, "List only voters in --endpoints."},
+	{wire.UnknownOperationText, "The member runs an earlier release. Repeat the command after the cell's upgrade."},
+	{wire.PurgedHistoryText, "Choose a later point, or only paths that were not purged. 'lockcell history admin' lists the purges."},
+	{": no reply)", "Check that the members run, and that --endpoints has their --listen-client addresses."},
+	{"time: unknown unit", durationHint},
+	{"time: missing unit", durationHint},
+}
+
+const durationHint = "A duration needs the unit h, m, s or ms, as in 720h or 1m30s."
 
 // localError is a failure that the command detected itself. It is reported like one from the cell.
 type localError struct{ failure *wire.Error }
@@ -137,8 +149,10 @@ func describeError(command *cobra.Command, err error) errorReport {
 	if hinted, ok := errors.AsType[*hintError](err); ok {
 		report.Hint = hinted.hint
 	}
-	if strings.Contains(report.Message, wire.RestrictedGatewayText) {
-		report.Hint = "List only voters in --endpoints."
+	for _, cause := range hintsByMessage {
+		if strings.Contains(report.Message, cause.text) {
+			report.Hint = cause.hint
+		}
 	}
 	return report
 }

@@ -92,6 +92,21 @@ func TestPointOutOfRangeNamesTheRange(t *testing.T) {
 		requireExit(exitConditionFailed, `file "/d/a" was changed`)
 }
 
+func TestPointBeforeAPurgeNamesThePurge(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/d/b", "kept")
+	before := formatRevision(runner.putFile("/d/a", "secret").Revision)
+	runner.putFile("/d/a", "public")
+	runner.getOutput("history", "purge", "/d/a")
+	for _, point := range []string{before, "1000h"} {
+		runner.run("revert", "/d", "-r", "--to", point).requireExit(exitFailure, "because of a later purge")
+	}
+	runner.run("revert", "/d", "-r", "--to", before).requireExit(exitFailure, "'lockcell history admin'")
+	require.Equal(t, "kept", runner.getOutput("get", "/d/b", "--at", before))
+	runner.run("get", "/d/b", "--at", "10").requireExit(exitFailure, "an age needs a unit")
+	runner.run("history", "retain", "/d", "--duration=30d").requireExit(exitUsage, "h, m, s or ms")
+}
+
 func TestDiffEscapesControlCharactersAndNamesBinaryFiles(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	runner.putFile("/d/same", "same")

@@ -31,6 +31,8 @@ func newMemberCommand() *cobra.Command {
 		newAdministerCommand(wire.Administer_TRANSFER_PRIMARY, &cobra.Command{
 			Use: "transfer-primary [NAME]", Args: cobra.MaximumNArgs(1),
 			Short: "Make NAME, or the most current backup, the primary",
+			Long: "Make NAME, or the most current backup, the primary.\n\n" +
+				"A healthy voter with a higher --primary-priority, or a much faster one, soon takes the role back.",
 		}),
 		newAdministerCommand(wire.Administer_CHECK_STOP, &cobra.Command{
 			Use: "check-stop NAME", Args: cobra.ExactArgs(1),
@@ -52,7 +54,13 @@ func newAdministerCommand(action wire.Administer_Action, command *cobra.Command)
 		if len(arguments) > 0 && administer.Name == "" { // An unset shell variable must not select any backup.
 			return newUsageError("NAME is empty")
 		}
-		return printResponse(i, &wire.Request{Operation: &wire.Request_Administer{Administer: administer}}, apijson.NewReplicaStatus, printMembers)
+		request := &wire.Request{Operation: &wire.Request_Administer{Administer: administer}}
+		return printResponse(i, request, apijson.NewReplicaStatus, func(p *printer, status apijson.ReplicaStatus) {
+			printMembers(p, status)
+			if action == wire.Administer_CHECK_STOP {
+				p.printLine("%s can be stopped.", administer.Name)
+			}
+		})
 	})
 }
 

@@ -142,6 +142,7 @@ func formatAddressInDomain(address, domain string) (string, error) {
 }
 
 func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
+	f.logFormat, f.config.Role = strings.ToLower(f.logFormat), strings.ToLower(f.config.Role)
 	if f.logFormat != "text" && f.logFormat != "json" {
 		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
 	}

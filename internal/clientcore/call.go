@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
@@ -149,6 +150,10 @@ func (p *Pool) planCall(call *Call, now time.Duration) {
 	}
 	if p.active.mustAwaitCell(call.Request) {
 		call.lastError = wire.NewError(wire.Code_UNAVAILABLE, "replica %q belongs to no cell yet", p.active.status.GetName())
+		if p.active.status.GetIsStandbyMember() {
+			call.lastError.Message = fmt.Sprintf(
+				"%q is a standby member, which serves no clients before its promotion", p.active.status.GetName())
+		}
 		p.timers.moveCall(call, now+cellPollInterval)
 		return
 	}

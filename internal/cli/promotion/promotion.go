@@ -87,7 +87,8 @@ type run struct {
 // nothing.
 func Run(ctx context.Context, options Options) (Result, error) {
 	if count := len(options.Endpoints); !wire.IsPromotionSize(count) {
-		return Result{}, refuse("--endpoints has %d addresses, expected those of 3 or 5 standby members", count)
+		return Result{}, refuse(
+			"--endpoints has %d addresses, expected those of 3 or 5 standby members, and of no voter", count)
 	}
 	r := &run{
 		Options: options, startedAt: time.Now(), wasSilent: map[string]bool{}, clientAddressByName: map[string]string{},

@@ -15,6 +15,8 @@ type clientMoves struct {
 	laggedAt, shedAt, referredAt time.Duration
 	// peakShedFraction and referredFraction belong to shedAt and referredAt.
 	peakShedFraction, referredFraction float64
+	// awaitsPromotion is set from the start as a standby member until the member serves. Until then it has no clients.
+	awaitsPromotion bool
 }
 
 func (m *clientMoves) recordShedding(fraction float64, now time.Duration) {

@@ -31,6 +31,9 @@ func (n *Node) flushReferrals() {
 	if n.view.Lagging && s.previousClientCount > 0 {
 		moves.laggedAt, s.slowUntil = n.now, n.now+slownessRetention
 	}
+	if n.isStandby || moves.awaitsPromotion {
+		moves.laggedAt, moves.awaitsPromotion = 0, n.isStandby || n.view.Lagging
+	}
 	if n.now >= s.periodEndsAt {
 		clientCount := n.gateway.CountActiveClients()
 		n.gateway.BeginReferralPeriod(n.computeReferrals(clientCount))

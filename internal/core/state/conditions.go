@@ -33,8 +33,8 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 	}
 	if remaining := h.GrantsResumeAt - h.LeaseClock; remaining > 0 {
 		status.AddCellCondition(wire.ConditionSeverity_REFUSING, "grants_suspended",
-			"no lock is granted for another %v, because holders from before the restore or `lockcell init` may "+
-				"still rely on their locks; wait until then",
+			"no lock is granted for another %v, because holders from before the restore, promotion or "+
+				"`lockcell init` may still rely on their locks; wait until then",
 			max(remaining.Round(time.Second), time.Second))
 	}
 	for _, use := range []quotaUse{

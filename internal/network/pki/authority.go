@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -84,6 +85,9 @@ func IssueCertificate(authority KeyPair, request CertificateRequest) (KeyPair, e
 	return signCertificate(template, signer.Leaf, signer.PrivateKey)
 }
 
+// ErrUnknownRole is wrapped by the error of a CertificateRequest whose Role is none of the constants.
+var ErrUnknownRole = errors.New("unknown role")
+
 func (r CertificateRequest) buildTemplate() (*x509.Certificate, error) {
 	if err := validateName(r.Name); err != nil {
 		return nil, err
@@ -110,7 +114,7 @@ func (r CertificateRequest) buildTemplate() (*x509.Certificate, error) {
 			return nil, fmt.Errorf("role %s cannot have hosts; only a replica or a gateway serves clients", r.Role)
 		}
 	default:
-		return nil, fmt.Errorf("unknown role %q; expected replica, gateway, standby, client or operator", r.Role)
+		return nil, fmt.Errorf("%w %q; expected replica, gateway, standby, client or operator", ErrUnknownRole, r.Role)
 	}
 	for _, host := range r.Hosts {
 		switch address := net.ParseIP(host); {

@@ -73,12 +73,26 @@ func explainMissingMajority(current *apijson.ReplicaStatus, answers []Endpoint) 
 			len(emptyNames), voterCount, strings.Join(emptyNames, ", "))
 	case slices.ContainsFunc(current.Members, apijson.Member.IsStandby):
 		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; "+
-			"start or reconnect %s, or replace the cell by its standby members with 'lockcell promote'",
-			presentCount, voterCount, majority, strings.Join(absentNames, ", "))
+			"start or reconnect %s, or replace the cell by its standby members with 'lockcell promote --endpoints %s'",
+			presentCount, voterCount, majority, strings.Join(absentNames, ", "), formatStandbyEndpoints(current))
 	default:
 		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; start or reconnect %s",
 			presentCount, voterCount, majority, strings.Join(absentNames, ", "))
 	}
+}
+
+// formatStandbyEndpoints returns a placeholder if the operator must choose among the standby members.
+func formatStandbyEndpoints(current *apijson.ReplicaStatus) string {
+	var addresses []string
+	for _, member := range current.Members {
+		if member.IsStandby() && member.ClientAddress != "" {
+			addresses = append(addresses, member.ClientAddress)
+		}
+	}
+	if !wire.IsPromotionSize(len(addresses)) {
+		return "STANDBY,..."
+	}
+	return strings.Join(addresses, ",")
 }
 
 // explainMissingData returns why replicas that report no cell may not be new, or "".

@@ -35,6 +35,9 @@ func parsePoint(text string) (*wire.Point, error) {
 		normalized := strings.NewReplacer(" UTC", "Z", " ", "T").Replace(strings.ToUpper(text))
 		at, err := time.Parse(time.RFC3339, normalized)
 		if err != nil {
+			at, err = time.Parse("2006-01-02T15:04:05Z0700", normalized) // As in the output of "date +%FT%T%z".
+		}
+		if err != nil {
 			return nil, errAmbiguousTime
 		}
 		return newTimePoint(at), nil

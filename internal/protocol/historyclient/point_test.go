@@ -25,7 +25,7 @@ func TestParsePointAcceptsEquivalentSpellings(t *testing.T) {
 	expected := time.Date(2027, 1, 10, 14, 30, 0, 250_000_000, time.UTC).UnixMicro()
 	for _, text := range []string{
 		"2027-01-10T14:30:00.25Z", "2027-01-10t14:30:00.250z", "2027-01-10 15:30:00.25+01:00",
-		"2027-01-10 14:30:00.250 UTC",
+		"2027-01-10 14:30:00.250 UTC", "2027-01-10T15:30:00.25+0100",
 	} {
 		assert.Equal(t, expected, parse(text).GetTimeUnixUs(), text)
 	}

@@ -31,6 +31,12 @@ const (
 	StorageFailedText = "storage failed"
 )
 
+// PurgedHistoryText is part of the error of a read that precedes a purge of one of its paths.
+const PurgedHistoryText = "because of a later purge"
+
+// UnknownOperationText is the message of the error that a request gets from a member that predates its operation.
+const UnknownOperationText = "request has no known operation"
+
 // RestrictedGatewayText is the message of the error that an operator's change gets from a restricted gateway.
 const RestrictedGatewayText = "an operator cannot make changes through a member with a gateway certificate; " +
 	"connect to a voter"

@@ -10,7 +10,7 @@ import (
 func ValidateRequest(r *Request) *Error {
 	class := r.Class()
 	if class == ClassUnknown {
-		return newInvalidError("request has no known operation")
+		return newInvalidError(UnknownOperationText)
 	}
 	if err := cmp.Or(rejectUnknownFields("request", r.unknownFields), validateSecret(r.SessionSecret), validateFileGuard(r)); err != nil {
 		return err

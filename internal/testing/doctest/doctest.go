@@ -57,7 +57,7 @@ func RunTranscript(t *testing.T, transcript string, variables ...string) {
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	shell.Env = append(append(os.Environ(), variables...),
 		"PATH="+filepath.Dir(celltest.GetBinary(t))+":"+os.Getenv("PATH"),
-		"no_proxy=127.0.0.1")
+		"no_proxy=*")
 	output, err := shell.CombinedOutput()
 	if shell.Process != nil {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The group is usually empty.

@@ -28,6 +28,14 @@ func (r *reader) refusePoint(code wire.Code, format string, arguments ...any) er
 	return refusal{reply}
 }
 
+// refuseEarlyPoint names no purged path, because the caller may lack the permission to read that path.
+func (r *reader) refuseEarlyPoint(description string) error {
+	if purged := r.coverage.purged; purged.revision != 0 && purged.revision == r.coverage.oldest.revision {
+		return r.refusePoint(wire.Code_HISTORY_COMPACTED, "%s is not retained, %s", description, wire.PurgedHistoryText)
+	}
+	return r.refusePoint(wire.Code_HISTORY_COMPACTED, "%s is not retained", description)
+}
+
 // getOldestPoint does not exceed the view, which is exact whatever later entries have dropped.
 func (r *reader) getOldestPoint() moment {
 	return selectEarlier(r.coverage.oldest, moment{r.header.Revision, math.MaxInt64})
@@ -52,7 +60,7 @@ func (r *reader) checkRevision(revision uint64) error {
 		return r.refusePoint(wire.Code_INVALID_ARGUMENT, "revision %d is in the future", revision)
 	}
 	if revision < r.getOldestPoint().revision {
-		return r.refusePoint(wire.Code_HISTORY_COMPACTED, "revision %d is not retained", revision)
+		return r.refuseEarlyPoint(fmt.Sprint("revision ", revision))
 	}
 	if gap, isSkipped := r.findGap(revision); isSkipped {
 		return r.refusePoint(wire.Code_HISTORY_COMPACTED,
@@ -130,7 +138,7 @@ func (r *reader) resolveTime(timeUnixUs int64) (revision uint64, err error) {
 			"time %s is ambiguous, because the wall clock stepped back after revision %d; use a revision",
 			formatTime(timeUnixUs), revision)
 	case timeUnixUs < oldest.timeUnixUs || revision < oldest.revision:
-		return 0, r.refusePoint(wire.Code_HISTORY_COMPACTED, "time %s is not retained", formatTime(timeUnixUs))
+		return 0, r.refuseEarlyPoint("time " + formatTime(timeUnixUs))
 	default:
 		return revision, nil
 	}

@@ -53,6 +53,8 @@ type coverage struct {
 	segments []segmentRange
 	// The segments have all changes after oldest.
 	oldest moment
+	// purged is the latest purge of a selected path.
+	purged moment
 	gaps   []revisionGap
 }
 
@@ -71,12 +73,13 @@ func (t *Table) findCoverage(selections ...selection) (c coverage) {
 				handover = selectEarlier(handover, a.activeSince)
 			}
 			if a.path == selected.path && selected.hasFile {
-				c.oldest = selectLater(c.oldest, a.purgedFile)
+				c.purged = selectLater(c.purged, a.purgedFile)
 			}
 		}
 		if selected.hasChildren {
 			for _, a := range t.listAccountsWithPrefix(selected.getChildPrefix()) {
-				c.oldest, accounts = selectLater(c.oldest, selectLater(a.dropped, a.purgedFile)), append(accounts, a)
+				c.oldest, c.purged = selectLater(c.oldest, a.dropped), selectLater(c.purged, a.purgedFile)
+				accounts = append(accounts, a)
 			}
 		}
 	}
@@ -86,7 +89,7 @@ func (t *Table) findCoverage(selections ...selection) (c coverage) {
 	}
 	// A segment gets its ID with its first change.
 	slices.SortFunc(c.segments, func(a, b segmentRange) int { return cmp.Compare(a.id, b.id) })
-	c.gaps = t.gaps
+	c.oldest, c.gaps = selectLater(c.oldest, c.purged), t.gaps
 	return c
 }
 
