@@ -5,7 +5,9 @@ import signal
 import subprocess
 import sys
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -247,6 +249,36 @@ def test_paused_holder_knows_at_once_and_is_fenced(cell: LocalCell, client: lock
         stdout, stderr = holder.communicate(timeout=TIMEOUT_SECONDS)
     assert stdout == "False\n"
     assert "StaleSequencerError" in stderr.splitlines()[-1]
+
+
+def test_blocking_client_rejects_a_coroutine(client: lockcell.Client) -> None:
+    async def do_work(_: object) -> None:
+        pytest.fail("the coroutine ran")
+
+    session = client.create_session()
+    functions: list[Callable[[object], object]] = [do_work, lambda lock: do_work([lock])]
+    for function in functions:
+        with pytest.raises(TypeError, match="expected a function that blocks"):
+            session.run_with_lock("/lock", function)
+        assert not client.get_lock("/lock").holders
+    with pytest.raises(TypeError, match="on_state_change is"):
+        client.create_session(on_state_change=do_work)
+    client.create_group("/group", 1)
+    with client.open_shard_table("/group") as table, pytest.raises(TypeError, match="send is"):
+        table.route(0, functions[0], timeout=1)
+
+
+def test_client_port_names_the_http_port(cell: LocalCell) -> None:
+    with (
+        lockcell.Client(cell.replicas[0].client_address, timeout=2) as client,
+        pytest.raises(lockcell.UnavailableError, match="--listen-http"),
+    ):
+        client.get("/a")
+
+
+def test_lease_of_another_type_names_the_unit(client: lockcell.Client) -> None:
+    with pytest.raises(TypeError, match=r"lease is .* expected a number of seconds"):
+        client.create_session(lease=timedelta(seconds=5))  # type: ignore[arg-type]
 
 
 def test_run_with_lock_releases_after_a_result_or_an_exception(client: lockcell.Client) -> None:

@@ -218,7 +218,11 @@ class Endpoint:
         It fails before any path or content is sent unencrypted to a replica that expects TLS.
         """
         await connection.send_request("GET", "/v1/discovery", {})
-        if (await connection.read_head()).keeps_connection:
+        try:
+            head = await connection.read_head()
+        except ConnectionResetError as error:
+            raise ConnectionResetError(f"{error}; check that the address is one of --listen-http") from error
+        if head.keeps_connection:
             await self._check_user(connection)
         response = await connection.read_response()
         self.record_response(connection, response)

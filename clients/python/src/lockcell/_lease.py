@@ -5,7 +5,7 @@ import logging
 import secrets
 import threading
 from collections.abc import Awaitable, Callable
-from typing import Self
+from typing import Self, SupportsFloat
 
 from ._clock import read_clock
 from ._errors import LockcellError, OutcomeUnknownError, SessionExpiredError, UnavailableError
@@ -62,6 +62,8 @@ class Lease:
         timeout: float | None = None,
         on_change: Callable[[SessionState], object] | None = None,
     ) -> Self:
+        if not isinstance(duration, SupportsFloat):
+            raise TypeError(f"lease is {duration!r}, expected a number of seconds")
         secret = secrets.token_hex(16)
         body = {"name": name, "lease_ms": round(duration * 1000), "nonce": secrets.token_hex(16)}
         request = Request("POST", "/v1/sessions", body, encode_secret(secret), is_session_request=True)

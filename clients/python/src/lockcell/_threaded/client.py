@@ -1,6 +1,5 @@
 """The client of one cell."""
 
-import inspect
 import ssl
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Unpack
@@ -8,11 +7,12 @@ from typing import Any, Unpack
 from .. import _client
 from .._credentials import Credentials
 from .._group_models import GroupSettings
+from .._lease import SessionState
 from .files import Mirror, Watch
 from .runtime import ThreadRuntime, run_blocking
 from .sessions import Session
 from .shards import Ownership, Preparation, Shard, ShardTable, Worker
-from .wrapping import ClosingWrapper, wrap_factory, wrap_iterator, wrap_method
+from .wrapping import ClosingWrapper, require_blocking, wrap_factory, wrap_iterator, wrap_method
 
 
 class _Core(_client.Client):
@@ -63,7 +63,6 @@ class Client(ClosingWrapper[_Core]):
     list_changes = wrap_iterator(_Core.list_changes)
     revert = wrap_method(_Core.revert)
 
-    create_session = wrap_factory(_Core.create_session, Session)
     get_lock = wrap_method(_Core.get_lock)
     check_sequencer = wrap_method(_Core.check_sequencer)
 
@@ -90,6 +89,20 @@ class Client(ClosingWrapper[_Core]):
     set_path_quota = wrap_method(_Core.set_path_quota)
     set_principal_quota = wrap_method(_Core.set_principal_quota)
     list_quotas = wrap_method(_Core.list_quotas)
+
+    def create_session(
+        self,
+        name: str = "",
+        *,
+        lease: float = 12.0,
+        on_state_change: Callable[[SessionState], object] | None = None,
+    ) -> Session:
+        """Create a session, which is renewed in the background until it is closed.
+
+        `on_state_change` is called on a thread of its own.
+        """
+        callback = None if on_state_change is None else require_blocking("on_state_change", on_state_change)
+        return Session(run_blocking(self._core.create_session(name, lease=lease, on_state_change=callback)))
 
     def join_group(
         self,
@@ -148,8 +161,5 @@ class Client(ClosingWrapper[_Core]):
 def _wrap_callback(
     name: str, function: Callable[[Any], object], wrap_argument: Callable[[Any], object]
 ) -> Callable[[Any], Any]:
-    if not callable(function) or inspect.iscoroutinefunction(function):
-        raise TypeError(
-            f"{name} is {function!r}, expected a function that blocks; use lockcell.aio for a coroutine"
-        )
-    return lambda argument: function(wrap_argument(argument))
+    blocking_function = require_blocking(name, function)
+    return lambda argument: blocking_function(wrap_argument(argument))

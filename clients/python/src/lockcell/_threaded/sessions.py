@@ -11,7 +11,7 @@ from .._claims import Claim
 from .._errors import LockcellError, LockHeldError
 from .._lease import SessionState
 from .runtime import run_blocking
-from .wrapping import ClosingWrapper, Wrapper, wrap_method
+from .wrapping import ClosingWrapper, Wrapper, require_blocking, wrap_method
 
 _Result = TypeVar("_Result")
 
@@ -127,6 +127,7 @@ class Session(ClosingWrapper[_session.Session]):
         The lock is released after a KeyboardInterrupt at any location. A `with` statement cannot ensure that,
         because CPython can raise the exception before `__enter__` or `__exit__` has begun.
         """
+        function = require_blocking("function", function)
         claim = Claim(path)
         try:
             with Lock(

@@ -7,7 +7,7 @@ from .. import _ownership, _preparation, _shard, _shard_table, _worker
 from .._errors import LockcellError
 from .._group_models import ShardOwner
 from .runtime import run_blocking
-from .wrapping import ClosingWrapper, Wrapper, wrap_method
+from .wrapping import ClosingWrapper, Wrapper, require_blocking, wrap_method
 
 _Result = TypeVar("_Result")
 
@@ -114,6 +114,8 @@ class ShardTable(ClosingWrapper[_shard_table.ShardTable]):
     def route(
         self, index: int, send: Callable[[ShardOwner], _Result], timeout: float | None = None
     ) -> _Result:
+        send = require_blocking("send", send)
+
         async def send_blocking(owner: ShardOwner) -> _Result:
             return send(owner)
 

@@ -1,6 +1,7 @@
 """Turns coroutine methods into blocking ones with the same signatures and docstrings."""
 
 import functools
+import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, Self, TypeVar
 
@@ -8,6 +9,7 @@ from .runtime import run_blocking
 
 _Parameters = ParamSpec("_Parameters")
 _Core = TypeVar("_Core")
+_Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
 _Wrapped = TypeVar("_Wrapped")
 
@@ -36,6 +38,22 @@ class ClosingWrapper(Wrapper[_ClosableCore]):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def require_blocking(name: str, function: Callable[[_Argument], _Result]) -> Callable[[_Argument], _Result]:
+    """Wrap `function`. Raise TypeError if it is a coroutine function, or when a call returns a coroutine."""
+    message = f"{name} is {function!r}, expected a function that blocks; use lockcell.aio for a coroutine"
+    if not callable(function) or inspect.iscoroutinefunction(function):
+        raise TypeError(message)
+
+    def call_function(argument: _Argument) -> _Result:
+        result = function(argument)
+        if inspect.iscoroutine(result):
+            result.close()
+            raise TypeError(message)
+        return result
+
+    return call_function
 
 
 def wrap_method(
