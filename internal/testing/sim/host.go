@@ -87,6 +87,8 @@ func (h *host) getEngine() *engine {
 	return h.process.engine
 }
 
+func (h *host) isPrimary() bool { return h.getEngine().isPrimary() }
+
 // postToCore queues event, unless no engine runs.
 func (h *host) postToCore(event func(*replica.Core)) {
 	if e := h.getEngine(); e != nil {

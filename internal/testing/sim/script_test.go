@@ -155,5 +155,3 @@ func (h *host) restartOnEmptyDisk() {
 	h.replaceDisk(newDisk())
 	h.start()
 }
-
-func (h *host) isPrimary() bool { return h.getEngine().isPrimary() }
