@@ -170,11 +170,13 @@ func (p *Pool) updateNeed(now time.Duration) {
 	if need == s.need {
 		return
 	}
+	wasBacklog := false
 	if s.need == needService && len(p.connections) >= targetConnectionCount && s.neededAt > p.createdAt {
-		s.recoveredAt = now
+		s.recoveredAt, wasBacklog = now, p.active.credit.GetHasWriteBacklog()
 	}
-	// Gateways that are only slow fail and recover repeatedly, and would be dialed again after each cancellation.
-	if s.need == needService && (wasOutage || s.lastTarget.isSpare) && len(p.survey.candidates) == 0 {
+	// At the start of a write backlog all gateways look silent, and all clients dial. Gateways that are slow without
+	// reporting one fail and recover repeatedly, and would be dialed again after each cancellation.
+	if s.need == needService && (wasOutage || wasBacklog || s.lastTarget.isSpare) && len(p.survey.candidates) == 0 {
 		for _, e := range p.slots {
 			if e.isDialing {
 				p.abandonSocket(e, now)

@@ -79,6 +79,24 @@ func TestWriteIsNotHedgedWhileAllGatewaysAnswerLate(t *testing.T) {
 	require.Equal(t, 1, write.copies.InFlightCount())
 }
 
+func TestDialIsAbandonedWhenLateGatewaysReportABacklog(t *testing.T) {
+	f, c, _ := newSingleClient()
+	for _, g := range f.gateways {
+		g.pausedUntil = f.now + time.Minute
+	}
+	for _, connection := range c.pool.connections {
+		g := f.gateways[connection.endpoint.index]
+		g.credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, HasWriteBacklog: true}
+		g.pausedUntil = f.now + time.Second
+	}
+	read := c.startCall(newRead())
+	f.runFor(time.Second - normalLatency)
+	require.Equal(t, maxSocketCount, c.pool.countSockets())
+	f.runFor(3 * normalLatency)
+	require.NotNil(t, read.Response)
+	require.Equal(t, targetConnectionCount, c.pool.countSockets())
+}
+
 func TestWriteLeavesASilentGatewayOneRoundTripAfterARead(t *testing.T) {
 	measureLatency := func(request *wire.Request) time.Duration {
 		f, c, active := newSingleClient()
