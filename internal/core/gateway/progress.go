@@ -37,6 +37,9 @@ func (g *Gateway) maybeShareProgress(c *Client) {
 	if g.progressStepCount-c.sharedProgressStep < sharedProgressStepCount || len(c.openReads) > maxSharedProgressCount {
 		return
 	}
+	if len(c.openReads) == 0 { // The watches of a client that has just moved here follow its first requests.
+		return
+	}
 	c.sharedProgressStep = g.progressStepCount
 	for _, tag := range slices.Sorted(maps.Keys(c.openReads)) {
 		// A mirror answers each notification with a read, so it gets none early.

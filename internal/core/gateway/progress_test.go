@@ -49,6 +49,18 @@ func TestProgressOfAnActiveClientAccompaniesItsReplies(t *testing.T) {
 	require.Equal(t, 1, active.countWatchBatches(), "the client has become idle")
 }
 
+func TestProgressOfAMovedWatchAccompaniesTheNextReply(t *testing.T) {
+	h := newHarness(t, Limits{})
+	h.runFor(5 * time.Second)
+	c := h.connect()
+	c.call(newGet("/file"))
+	c.call(newWatch(&wire.Watch{Path: "/idle"}))
+	c.call(newGet("/file"))
+	batchCount := c.countWatchBatches()
+	h.runFor(4 * time.Second)
+	require.Equal(t, batchCount, c.countWatchBatches(), "no notification is sent by itself")
+}
+
 func TestProgressFollowsTheEventsOnlyToStayWithinTheHistory(t *testing.T) {
 	const retainedBytes = 32 << 20
 	h := newHarness(t, Limits{})
