@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus/electorate"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -64,6 +65,18 @@ func (n *Node) maybeFinishPing() {
 
 // SilenceTimeout returns the current time without a heartbeat or append after which the primary is suspected.
 func (n *Node) SilenceTimeout() time.Duration { return n.detector.GetSilenceTimeout() }
+
+// getBacklogDelay returns by how much a new primary's heartbeats may be late. Its first commit answers all requests
+// that its own clients have sent during the outage, and those replies can fill its link. Another election would need
+// the same links, and end with a larger backlog. See journal/bugs/backlog-deposes-a-new-primary.md.
+func (n *Node) getBacklogDelay() time.Duration {
+	if n.election.connectionCount < electorate.MinLoadConnectionCount {
+		return 0
+	}
+	times := n.leadership.times
+	outage, remaining := times.Elected-times.LastHeartbeat, times.Elected+backlogDuration-n.now
+	return max(min(2*outage, remaining/2), 0)
+}
 
 func (n *Node) trustPrimary(primary *peer, heartbeat *peerwire.Heartbeat) {
 	n.detector.RecordHeartbeat(heartbeat, n.progress.term, n.awake)
@@ -152,7 +165,7 @@ func (n *Node) Primary() string {
 	case n.following.primary != nil:
 		return n.following.primary.Name
 	case n.leadership != nil && n.awake.Sub(n.leadership.confirmedAt) <
-		n.SilenceTimeout()+n.options.Timing.GetIdleDelay(timing.StatusInterval):
+		n.SilenceTimeout()+n.options.Timing.GetIdleDelay(timing.StatusInterval)+n.getBacklogDelay():
 		return n.options.Name
 	default:
 		return ""

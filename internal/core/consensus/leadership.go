@@ -155,8 +155,9 @@ func (n *Node) tickPrimary() {
 	if n.progress.commitIndex != l.lastCommitIndex || n.progress.commitIndex == n.progress.last.Index {
 		l.lastCommitIndex, l.commitProgressAt = n.progress.commitIndex, n.awake
 	}
+	quorumTimeout := max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.directory.GetStatusInterval())
 	switch {
-	case n.awake.Sub(l.confirmedAt) > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.directory.GetStatusInterval()):
+	case n.awake.Sub(l.confirmedAt) > quorumTimeout+n.getBacklogDelay():
 		n.stepDown("no majority answers")
 	case n.isDiskStalled():
 		n.Resign("the disk is stalled")

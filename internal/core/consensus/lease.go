@@ -63,6 +63,7 @@ func (n *Node) startRound() {
 			MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
 			Truncated:  n.getTruncatedEntryToAnnounce(matchTerm), SendsSnapshot: progress.AwaitsSnapshot,
+			BacklogDelayNs: int64(n.getBacklogDelay()),
 		}
 		n.detector.AddMeasurements(heartbeat)
 		n.send(receiver, &peerwire.PeerMessage{Heartbeat: heartbeat})

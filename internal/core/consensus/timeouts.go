@@ -19,6 +19,9 @@ const (
 	// absentVoterTimeout is how long a voter must be silent before an unverified replica votes without its log.
 	absentVoterTimeout = 2 * time.Second
 
+	// backlogDuration is the time after an election within which Node.getBacklogDelay falls to 0.
+	backlogDuration = 2 * time.Second
+
 	// A primary resigns after these times without progress. Slow disks and links extend them.
 	minQuorumTimeout   = 500 * time.Millisecond
 	diskStallTimeout   = time.Second

@@ -1903,7 +1903,9 @@ type Heartbeat struct {
 	IdleDelayNs int64 `protobuf:"varint,13,opt,name=idle_delay_ns,json=idleDelayNs,proto3" json:"idle_delay_ns,omitempty"`
 	// How long the cell has run since a primary was last replaced for its silence.
 	StableTimeNs int64 `protobuf:"varint,14,opt,name=stable_time_ns,json=stableTimeNs,proto3" json:"stable_time_ns,omitempty"`
-	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
+	// How long the next heartbeat can wait behind the replies to a new primary's own clients.
+	BacklogDelayNs int64 `protobuf:"varint,94,opt,name=backlog_delay_ns,json=backlogDelayNs,proto3" json:"backlog_delay_ns,omitempty"`
+	LeaseClockNs   int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
 	// That of the primary's state.
 	StateFormat uint32 `protobuf:"varint,61,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// Bounds the unanswered mutations of the receiver's gateway, other than renewals and releases.
@@ -2055,6 +2057,13 @@ func (x *Heartbeat) GetIdleDelayNs() int64 {
 func (x *Heartbeat) GetStableTimeNs() int64 {
 	if x != nil {
 		return x.StableTimeNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetBacklogDelayNs() int64 {
+	if x != nil {
+		return x.BacklogDelayNs
 	}
 	return 0
 }
@@ -4185,7 +4194,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xfa\a\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa4\b\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -4203,7 +4212,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
 	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12\"\n" +
 	"\ridle_delay_ns\x18\r \x01(\x03R\vidleDelayNs\x12$\n" +
-	"\x0estable_time_ns\x18\x0e \x01(\x03R\fstableTimeNs\x12$\n" +
+	"\x0estable_time_ns\x18\x0e \x01(\x03R\fstableTimeNs\x12(\n" +
+	"\x10backlog_delay_ns\x18^ \x01(\x03R\x0ebacklogDelayNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x12!\n" +
 	"\fstate_format\x18= \x01(\rR\vstateFormat\x12!\n" +
 	"\fcredit_bytes\x18\x0f \x01(\rR\vcreditBytes\x12!\n" +

@@ -1643,6 +1643,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BacklogDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogDelayNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LogBytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogBytesPerSecond))
 		i--
@@ -4201,6 +4208,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.LogBytesPerSecond != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogBytesPerSecond))
+	}
+	if m.BacklogDelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9375,6 +9385,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogDelayNs", wireType)
+			}
+			m.BacklogDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18097,6 +18126,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogDelayNs", wireType)
+			}
+			m.BacklogDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

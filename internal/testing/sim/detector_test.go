@@ -71,6 +71,23 @@ func TestRepeatedSilenceIsDetectedAtTheShortestTimeout(t *testing.T) {
 	})
 }
 
+// The stall stands for the replies with which a new primary answers the backlog of its own clients.
+func TestBacklogOfANewPrimaryCausesNoElection(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.startHealthyCell(newFleetSettings(60_000, 60))
+		s.writeFile(s.findPrimary())
+		s.startFleet(workerInterval)
+		s.measureSilentFailover()
+		s.runFor(20 * time.Millisecond)
+		primary := s.findPrimary()
+		term := primary.getEngine().core.Term()
+		primary.link.idleAt = s.now + 3*s.timing.SilenceTimeout
+		s.runFor(2 * time.Second)
+		s.requireTrue(primary.isPrimary() && primary.getEngine().core.Term() == term, "the term is unchanged")
+		s.requireWithin(2*s.timing.SilenceTimeout, s.measureSilentFailover(), "the next failover")
+	})
+}
+
 func TestIdleCellSendsFewHeartbeats(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
 		s.addClientWithSession(wire.DefaultSessionLease)

@@ -27,7 +27,9 @@ type Detector struct {
 	// The latest heartbeat arrived at heardAt in heardTerm. The idle delay that it announced counts as part of it.
 	heardAt   timing.AwakeTime
 	heardTerm uint64
-	// silentSince is the time of the latest heartbeat or append.
+	// backlogDelay is that of the latest heartbeat. It explains a gap, which therefore raises no later timeout.
+	backlogDelay time.Duration
+	// silentSince is the time of the latest append, or of the latest heartbeat with its delays.
 	silentSince timing.AwakeTime
 	// peakGap is the longest recent time between two heartbeats of one primary.
 	// commonGap is the least GetExpectedGap among the backups. It reveals stalls of the primary and of the
@@ -59,7 +61,7 @@ func (d *Detector) GetSilenceTimeout() time.Duration {
 	return max(d.minTimeout, min(max(d.commonGap*3/2+d.roundTrip, stableTimeout), d.maxTimeout))
 }
 
-// GetSilence returns the time since the primary's last sign of life. It is negative during an announced idle delay.
+// GetSilence returns the time since the primary's last sign of life. It is negative during an announced delay.
 func (d *Detector) GetSilence(now timing.AwakeTime) time.Duration { return now.Sub(d.silentSince) }
 
 // RoundTrip returns the time in which a majority answers the primary.
@@ -79,11 +81,12 @@ func (d *Detector) RecordHeartbeat(heartbeat *peerwire.Heartbeat, term uint64, n
 	if gap := now.Sub(d.heardAt); d.heardTerm == term && gap < 4*d.GetSilenceTimeout() {
 		// A longer gap was an outage of this backup's link, and says nothing about the next heartbeat.
 		elapsed := max(gap, 0) + idleDelay
+		gap -= d.backlogDelay
 		d.peakGap = max(gap, decayGap(d.peakGap, elapsed))
 		d.peakStall = max(gap-retransmissionRoundTrips*previousRoundTrip, decayGap(d.peakStall, elapsed))
 	}
-	d.heardAt, d.heardTerm = now.Add(idleDelay), term
-	d.silentSince = d.heardAt
+	d.heardAt, d.heardTerm, d.backlogDelay = now.Add(idleDelay), term, time.Duration(heartbeat.BacklogDelayNs)
+	d.silentSince = d.heardAt.Add(d.backlogDelay)
 }
 
 // decayGap returns what remains of gap after elapsed, which is short compared with gapHalfLife.

@@ -18,6 +18,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
+// MinLoadConnectionCount is the least number of client connections that is a load for a voter.
+const MinLoadConnectionCount = 128
+
 // Elector is a voter that has no primary and a working disk.
 type Elector struct {
 	RaftID, Nonce                 uint64
@@ -94,8 +97,7 @@ func (l Load) Compare(other Load) int {
 
 // IsMuchBetterThan is like a negative Compare, but ignores the latency and a small difference in clients.
 func (l Load) IsMuchBetterThan(other Load) bool {
-	const minConnectionCount = 128 // Fewer clients are no load for the other voters.
-	if other.ConnectionCount < minConnectionCount || l.ConnectionCount >= other.ConnectionCount/4 {
+	if other.ConnectionCount < MinLoadConnectionCount || l.ConnectionCount >= other.ConnectionCount/4 {
 		l.ConnectionCount = other.ConnectionCount
 	}
 	l.Latency = other.Latency
