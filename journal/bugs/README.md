@@ -145,6 +145,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [guards-1: a burst of status requests stalled consensus](guards-1-status-flood.md)
 - [history-5: a backup that reached only the primary served no read](history-5-backup-serves-no-read.md)
 - [A takeover behind a packet limit took over 14 s](known-1-takeover-behind-a-packet-limit.md)
+- [The backlog of a new primary caused a second election](backlog-deposes-a-new-primary.md)
 - [known-4: full links put healthy sessions in jeopardy (open)](known-4-jeopardy-on-full-links.md)
 - [known-7: operations did not finish under overload through gateways (not reproduced as a hang)](known-7-overload-through-gateways.md)
 - [operator-3: a quota read looped in an old primary](operator-3-relayed-quota-read.md)
