@@ -76,6 +76,14 @@ class Connection:
         self.awaits_response = False
         return response
 
+    def has_input(self) -> bool:
+        """Return whether data or the end of the stream is unread. This continues no TLS handshake."""
+        try:
+            socket.socket.recv(self.socket, 1, socket.MSG_PEEK)
+        except BlockingIOError:
+            return False
+        return True
+
     def interrupt(self) -> None:
         """End the read of another thread or task."""
         with contextlib.suppress(OSError):

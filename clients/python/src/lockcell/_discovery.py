@@ -73,6 +73,9 @@ class Discovery:
         for other in self.configured:
             is_listed = other.address in identity.get("standby_addresses", ())
             other.is_standby_member = is_listed or (other.is_standby_member and not is_replaced)
+        if members := identity.get("members"):
+            for other in self._list_endpoints():
+                other.record_members(members)
         if is_replaced:
             for other in self._list_endpoints():
                 other.disconnect()
@@ -143,7 +146,7 @@ class Discovery:
         gateways: list[Endpoint] = []
         voters: list[Endpoint] = []
         for member in members:
-            if endpoint := self._find_endpoint(member):
+            if endpoint := self._find_endpoint(member, members):
                 endpoint.zone = member.get("zone", "")
                 (gateways if member["gateway_only"] else voters).append(endpoint)
         preferred = await self._select_pair(gateways, known, timeout, is_first_checked=True)
@@ -201,7 +204,7 @@ class Discovery:
         distance = estimate_distance("", "", other.round_trip_seconds, current.round_trip_seconds)
         return current.is_shedding and not other.is_shedding and distance == NEAR
 
-    def _find_endpoint(self, member: Json) -> Endpoint | None:
+    def _find_endpoint(self, member: Json, members: list[Json]) -> Endpoint | None:
         """Return the endpoint of `member`. A configured one takes precedence over the advertised address."""
         name, address = member["name"], member.get("http_address")
         for endpoint in self.configured:
@@ -211,6 +214,7 @@ class Discovery:
         is_new = address and (learned is None or learned.address != address)
         if is_new and (self._options.get_ssl_context or _is_loopback(str(address))):
             learned = self._learned_by_name[name] = Endpoint(str(address), self._options, self._check_cell)
+            learned.record_members(members)
         return learned
 
 

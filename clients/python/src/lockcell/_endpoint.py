@@ -11,12 +11,12 @@ from urllib.parse import urlsplit
 
 from ._clock import read_clock
 from ._connection import Connection
-from ._errors import UnauthenticatedError
+from ._errors import UnauthenticatedError, UnavailableError
 from ._http import HttpResponse, ProtocolError
 from ._local_user import check_server_user
 from ._models import Json
 from ._mutexes import create_mutex
-from ._runtime import Runtime
+from ._runtime import Event, Runtime
 from ._sockets import Dialer, read_tcp_state, set_keepalive
 
 _MAX_IDLE_CONNECTIONS = 64
@@ -44,6 +44,8 @@ class _DormantConnection:
     connection: Connection
     expires_at: float
     has_renewal: bool
+    # False if the dial has timed out. The connection then only shows when the member responds again.
+    is_established: bool
 
 
 class Endpoint:
@@ -70,8 +72,9 @@ class Endpoint:
         self.is_shedding = False
         # A standby member serves only after its promotion.
         self.is_standby_member = False
-        # Set if the member that has answered advertises the address, which is then no load balancer.
-        self._is_member_address = False
+        # The members that advertise the address, and the one that has last answered there.
+        self._advertiser_names: list[str] = []
+        self._answered_name: str | None = None
         self._dialer = Dialer(options.runtime, url.hostname, url.port)
         self._host, self._options = url.hostname, options
         self._check_cell = check_cell
@@ -80,10 +83,19 @@ class Endpoint:
         self._dormant_connections: list[_DormantConnection] = []
         self._waiting_connections: set[Connection] = set()
         self._is_closed = False
+        # That of the latest dial for a renewal.
+        self._renewal_dial_ended = Event(options.runtime)
+        self._renewal_dial_ended.set()
 
     @property
     def round_trip_seconds(self) -> float:
         return self._dialer.round_trip_seconds
+
+    @property
+    def _is_member_address(self) -> bool:
+        """Whether the address belongs to one member, and is therefore no load balancer."""
+        names = self._advertiser_names
+        return len(names) == 1 and self._answered_name in (None, names[0])
 
     async def borrow_connection(self, timeout: float, wait: float, is_renewal: bool = False) -> "Loan":
         """Return a context manager for an open connection.
@@ -92,7 +104,10 @@ class Endpoint:
         """
         if not self._idle_connections:
             self.recover_connections()
-        connection = self._take_idle_connection() or await self._connect(timeout)
+        if is_renewal:
+            connection = await self._get_renewal_connection(timeout)
+        else:
+            connection = self._take_idle_connection() or await self._connect(timeout, is_renewal=False)
         connection.timeout = timeout + wait
         loan = Loan(self, connection, wait > 0, is_renewal)
         if loan.is_waiting:
@@ -115,37 +130,49 @@ class Endpoint:
                 self._waiting_connections.discard(connection)
         if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
             self._idle_connections.append(connection)
-        elif is_dormant and len(self._dormant_connections) < _MAX_DORMANT_CONNECTIONS:
-            set_keepalive(connection.socket, True)
-            dormant = _DormantConnection(connection, read_clock() + _MAX_DORMANCY_SECONDS, loan.is_renewal)
-            with self._mutex:
-                self._dormant_connections.append(dormant)
+        elif is_dormant:
+            self._keep_dormant(connection, loan.is_renewal, is_established=True)
         else:
             connection.close()
         if self._is_closed:
             self.disconnect()
 
-    def recover_connections(self) -> bool:
-        """Make the dormant connections idle whose response has arrived. Return whether one was a success."""
-        has_succeeded = False
-        for dormant in self._take_dormant_connections():
-            connection = dormant.connection
-            with contextlib.suppress(OSError, ProtocolError):
-                response = connection.poll_response()
-                if response is None and read_clock() < dormant.expires_at:
-                    with self._mutex:
-                        self._dormant_connections.append(dormant)
-                    continue
-                if response and response.status < HTTPStatus.TOO_MANY_REQUESTS:
-                    has_succeeded = True
-                if response and response.keeps_connection:
-                    set_keepalive(connection.socket, False)
-                    self._idle_connections.append(connection)
-                    continue
+    def _keep_dormant(self, connection: Connection, has_renewal: bool, is_established: bool) -> None:
+        if len(self._dormant_connections) >= _MAX_DORMANT_CONNECTIONS:
             connection.close()
+            return
+        set_keepalive(connection.socket, True)
+        expires_at = read_clock() + _MAX_DORMANCY_SECONDS
+        with self._mutex:
+            self._dormant_connections.append(
+                _DormantConnection(connection, expires_at, has_renewal, is_established)
+            )
         if self._is_closed:
             self.disconnect()
-        return has_succeeded
+
+    def recover_connections(self) -> bool:
+        """Make the dormant connections idle whose response has arrived. Return whether one was a success."""
+        with self._mutex:  # Another thread must not miss the connections that this one polls.
+            results = [self._poll_dormant(dormant) for dormant in self._take_dormant_connections()]
+        if self._is_closed:
+            self.disconnect()
+        return any(results)
+
+    def _poll_dormant(self, dormant: _DormantConnection) -> bool:
+        """Make the connection dormant again, idle or closed. Return whether its response was a success."""
+        connection, response = dormant.connection, None
+        with contextlib.suppress(OSError, ProtocolError):
+            response = connection.poll_response() if dormant.is_established else None
+            is_answered = response is not None if dormant.is_established else connection.has_input()
+            if not is_answered and read_clock() < dormant.expires_at:
+                self._dormant_connections.append(dormant)
+                return False
+        if response and response.keeps_connection:
+            set_keepalive(connection.socket, False)
+            self._idle_connections.append(connection)
+        else:
+            connection.close()
+        return response is not None and response.status < HTTPStatus.TOO_MANY_REQUESTS
 
     def _take_dormant_connections(self) -> list[_DormantConnection]:
         with self._mutex:
@@ -156,13 +183,18 @@ class Endpoint:
         return bool(self._idle_connections)
 
     def holds_renewal(self) -> bool:
-        """Return whether the member has received a renewal and not answered it, so that a dial is useless."""
+        """Return whether the member has not answered a renewal or its dial, so that a dial is useless."""
         self.recover_connections()
         with self._mutex:
             return self._is_member_address and any(
                 dormant.has_renewal and read_tcp_state(dormant.connection.socket).is_acknowledged
                 for dormant in self._dormant_connections
             )
+
+    def record_members(self, members: list[Json]) -> None:
+        self._advertiser_names = [
+            member["name"] for member in members if member.get("http_address") == self.address
+        ]
 
     def record_response(self, connection: Connection, response: HttpResponse) -> None:
         self.is_shedding = _SHEDDING_HEADER in response.headers
@@ -175,19 +207,40 @@ class Endpoint:
         except IndexError:
             return None
 
-    async def _connect(self, timeout: float) -> Connection:
-        connection = await self._dial(timeout)
+    async def _get_renewal_connection(self, timeout: float) -> Connection:
+        """Dials are what an outage costs, so a renewal first awaits the result of another one's dial."""
+        shares_dial = self._is_member_address and not self._idle_connections
+        if shares_dial and not await self._renewal_dial_ended.wait(timeout):
+            raise TimeoutError("timed out")
+        if self.holds_renewal():
+            raise UnavailableError("the replica has not answered an earlier renewal")
+        if connection := self._take_idle_connection():
+            return connection
+        self._renewal_dial_ended = dial_ended = Event(self._options.runtime)
+        try:
+            return await self._connect(timeout, is_renewal=True)
+        finally:
+            dial_ended.set()
+
+    async def _connect(self, timeout: float, is_renewal: bool) -> Connection:
+        connection = await self._dial(timeout, is_renewal)
         try:
             await self._check_cell(self, await self._request_identity(connection), timeout)
             if connection.is_closed:  # A proxy has closed it after one response.
                 connection = await self._dial(timeout)
                 await self._check_user(connection)
-        except BaseException:
-            connection.close()
+        except BaseException as error:
+            self._abandon_dial(connection, error, is_renewal)
             raise
         return connection
 
-    async def _dial(self, timeout: float) -> Connection:
+    def _abandon_dial(self, connection: Connection, error: BaseException, is_renewal: bool) -> None:
+        if is_renewal and self._is_member_address and isinstance(error, TimeoutError):
+            self._keep_dormant(connection, has_renewal=True, is_established=False)
+        else:
+            connection.close()
+
+    async def _dial(self, timeout: float, is_renewal: bool = False) -> Connection:
         context = self._options.get_ssl_context() if self._options.get_ssl_context else None
         connection = Connection(
             self._options.runtime, await self._dialer.connect(timeout), self.address, timeout
@@ -195,8 +248,8 @@ class Endpoint:
         try:
             if context:
                 await connection.start_tls(context, self._host)
-        except BaseException:
-            connection.close()
+        except BaseException as error:
+            self._abandon_dial(connection, error, is_renewal)
             raise
         return connection
 
@@ -234,9 +287,7 @@ class Endpoint:
         with contextlib.suppress(ValueError, TypeError):
             if status == HTTPStatus.OK:
                 identity = dict(json.loads(body))
-                members = identity.get("members") or []
-                names = [member["name"] for member in members if member.get("http_address") == self.address]
-                self._is_member_address = names == [identity.get("name")]
+                self._answered_name = identity.get("name")
                 return identity
         return {}
 

@@ -16,6 +16,10 @@ _GRACE_PERIOD_SECONDS = 45.0
 _RENEWALS_PER_LEASE = 3
 # A renewal that is unanswered for this fraction of the lease is also sent to the next replica.
 _HEDGE_DELAY_FRACTION = 1 / 12
+# A renewal that needs a new connection waits this often for the scheduler, and then for the replica.
+_WAKEUPS_PER_RENEWAL = 5
+# Those waits postpone a hedge by at most this many hedge delays.
+_MAX_OWN_DELAY_HEDGES = 2
 # Timed waits do not count time in suspend, so the clock is read at least this often.
 _MAX_WAIT_SECONDS = 1.0
 
@@ -166,18 +170,34 @@ class Lease:
 
     async def _run_renewals(self) -> None:
         """Hedge each renewal: a shorter timeout would fail all renewals on a slow link."""
+        while not await self.wait_until(self.has_ended, self._next_renewal_at):
+            await self._run_hedge_interval()
+
+    async def _run_hedge_interval(self) -> None:
+        """Start a copy of the renewal, and leave its endpoint unless the lease is extended in time."""
+        previous_deadline, endpoint = self._deadline, self._transport.select_renewal_endpoint()
+        spawned_at, scheduling_delay = read_clock(), 0.0
 
         def is_settled() -> bool:
             return self.has_ended() or self._deadline > previous_deadline
 
-        while not await self.wait_until(self.has_ended, self._next_renewal_at):
-            previous_deadline, endpoint = self._deadline, self._transport.get_current_endpoint()
-            try:
-                self.runtime.spawn("lockcell-renewal-copy", self._send_renewal)
-            except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
-                await self._send_renewal()
-            if not await self.wait_until(is_settled, read_clock() + self._hedge_delay):
-                self._transport.demote_endpoint(endpoint)
+        async def send_copy() -> None:
+            nonlocal scheduling_delay
+            scheduling_delay = read_clock() - spawned_at
+            await self._send_renewal()
+
+        if endpoint is None:
+            await self.wait_until(is_settled, spawned_at + self._hedge_delay)
+            return
+        try:
+            self.runtime.spawn("lockcell-renewal-copy", send_copy)
+        except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
+            await self._send_renewal()
+        await self.wait_until(is_settled, read_clock() + self._hedge_delay)
+        # If this process is short of CPU, the delay is not the replica's, and a hedge would increase it.
+        own_delay = min(_WAKEUPS_PER_RENEWAL * scheduling_delay, _MAX_OWN_DELAY_HEDGES * self._hedge_delay)
+        if not await self.wait_until(is_settled, read_clock() + own_delay):
+            self._transport.demote_endpoint(endpoint)
 
     async def _send_renewal(self) -> None:
         renewal = Request(

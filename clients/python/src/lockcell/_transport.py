@@ -5,6 +5,7 @@ is therefore from create_mutex() or acquired without blocking, and close() relea
 code while it waits for workers.
 """
 
+import itertools
 import json
 import os
 import random
@@ -209,8 +210,6 @@ class Transport:
         )
 
         async def send_copy(endpoint: Endpoint, attempt_timeout: float) -> Response:
-            if request.is_renewal and endpoint.holds_renewal():
-                raise UnavailableError("the replica has not answered an earlier renewal")
             return await _send_copy(self._discovery, request, copies, endpoint, attempt_timeout)
 
         try:
@@ -376,6 +375,17 @@ class Transport:
                     self._pending_return = None
                     self._endpoints = sorted(self._endpoints, key=lambda other: other is not endpoint)
             return self._endpoints[0]
+
+    def select_renewal_endpoint(self) -> Endpoint | None:
+        """Leave the endpoints that hold a renewal, and return the current one. Return None if all do."""
+        self.get_current_endpoint()  # It prefers an endpoint whose late response has arrived.
+        endpoints = self._endpoints
+        holders = list(itertools.takewhile(Endpoint.holds_renewal, endpoints))
+        if holders == endpoints:
+            return None
+        for holder in holders:
+            self.demote_endpoint(holder)
+        return self._endpoints[0]
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         """Make `endpoint` the last choice."""
