@@ -24,12 +24,16 @@ const (
 func (s *server) runPlanner(ctx context.Context) {
 	var shardPlanner planner.Planner
 	var pause atomic.Int64
+	// idleIndex, unless it is 0, is that of a state without work. A plan follows from the state, so only a later entry
+	// ends the wait.
+	var idleIndex atomic.Uint64
 	hasWork := func(n *node.Node) bool {
 		if n.Core() == nil || !n.Core().IsPrimary() {
 			return false
 		}
 		pause.Store(int64(n.Core().Proposer().GetBulkPause()))
-		return s.machine.Load().HasShardWorkers()
+		machine := s.machine.Load()
+		return machine.HasShardWorkers() && machine.Position().Index != idleIndex.Load()
 	}
 	for previous := s.proposeAssignments(ctx, nil); ctx.Err() == nil; {
 		if !s.waitUntil(ctx, time.Hour, hasWork) {
@@ -38,9 +42,13 @@ func (s *server) runPlanner(ctx context.Context) {
 		if shardPlanner.HasBacklog() {
 			_ = clock.Sleep(ctx, time.Duration(pause.Load()))
 		}
-		startedAt := time.Now()
-		requests := shardPlanner.Plan(s.machine.Load())
+		startedAt, machine := time.Now(), s.machine.Load()
+		idleIndex.Store(machine.Position().Index)
+		requests := shardPlanner.Plan(machine)
 		planDuration := time.Since(startedAt)
+		if len(requests) > 0 {
+			idleIndex.Store(0)
+		}
 		unanswered := s.proposeAssignments(ctx, requests)
 		if !shardPlanner.HasBacklog() {
 			<-unanswered.Done()
