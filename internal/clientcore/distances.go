@@ -52,7 +52,16 @@ func (p *Pool) updateDistances() {
 	if mayExplore || least == Never {
 		least = 0
 	}
+	nearCount, hasRemote := 0, false
 	for _, e := range p.slots {
 		e.distance = distance.Estimate(p.config.Zone, e.zone, p.roundTrips[e.getLocation()], least)
+		switch {
+		case e.getRole() != roleVoter:
+		case e.distance <= distance.Near:
+			nearCount++
+		default:
+			hasRemote = true
+		}
 	}
+	p.prefersPrimary = !p.hasGatewayOnlyMembers && hasRemote && nearCount == 2 && p.slots[0].score%2 == 0
 }

@@ -231,3 +231,19 @@ func TestClientsReturnToTheirZoneAfterARestartOfTheCell(t *testing.T) {
 	m.runFor(5 * time.Second)
 	m.requirePlacement(t, m.getGateways(), false)
 }
+
+func TestPrimaryServesHalfOfItsRegionOnlyIfTheOtherVotersAreRemote(t *testing.T) {
+	const regionClientCount = 100
+	for roundTrip, expectedCount := range map[time.Duration]int{0: 0, 20 * time.Millisecond: regionClientCount / 2} {
+		m := newZonedCell(0, true)
+		m.crossZoneRoundTrip, m.members[0].isPrimary = roundTrip, true
+		m.startClients(3*regionClientCount, true)
+		actualCount := 0
+		for _, h := range m.hosts {
+			if h.pool.active.endpoint.isPrimary() {
+				actualCount++
+			}
+		}
+		require.InDelta(t, expectedCount, actualCount, float64(expectedCount)/3, "round trip %v", roundTrip)
+	}
+}

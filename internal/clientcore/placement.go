@@ -76,11 +76,19 @@ func (p *Pool) compareLocation(a, b, partner *endpoint) int {
 	return order
 }
 
-// comparePreference is compareLocation, and then prefers a backup to the primary, and home to another voter.
+// comparePrimaryRole is negative if a is a backup and b the primary, or the converse with Pool.prefersPrimary.
+func (p *Pool) comparePrimaryRole(a, b *endpoint) int {
+	if p.prefersPrimary {
+		a, b = b, a
+	}
+	return compareBool(a.isPrimary(), b.isPrimary())
+}
+
+// comparePreference is compareLocation, then comparePrimaryRole, and then prefers home to another voter.
 func (p *Pool) comparePreference(a, b, partner *endpoint) int {
 	return cmp.Or(
 		p.compareLocation(a, b, partner),
-		compareBool(a.isPrimary(), b.isPrimary()),
+		p.comparePrimaryRole(a, b),
 		compareBool(a != p.home, b != p.home),
 	)
 }
@@ -111,7 +119,7 @@ func (p *Pool) sortConnections(now time.Duration) {
 	slices.SortStableFunc(p.connections, func(a, b *connection) int {
 		return cmp.Or(
 			cmp.Compare(a.getRank(now), b.getRank(now)),
-			compareLoad(a, b, now),
+			p.compareLoad(a, b, now),
 			cmp.Compare(a.stalledUntil, b.stalledUntil),
 			p.comparePreference(a.endpoint, b.endpoint, nil),
 			compareBool(a != p.active, b != p.active),
@@ -122,8 +130,8 @@ func (p *Pool) sortConnections(now time.Duration) {
 // compareLoad is negative if the gateway of a should get the calls instead of that of b, which has the same rank.
 //
 // A gateway that has asked the client to leave remains the standby, unless the other is much farther away. Next, the
-// primary's link is spared even if an equally near backup has stalled recently.
-func compareLoad(a, b *connection, now time.Duration) int {
+// primary's role decides, even if an equally near backup has stalled recently.
+func (p *Pool) compareLoad(a, b *connection, now time.Duration) int {
 	x, y := a.endpoint, b.endpoint
 	if a.getRank(now) != rankPreferred || max(x.distance, distance.Near) != max(y.distance, distance.Near) {
 		return 0
@@ -131,7 +139,7 @@ func compareLoad(a, b *connection, now time.Duration) int {
 	if order := compareBool(a.status.GetShedding(), b.status.GetShedding()); order != 0 || x.distance != y.distance {
 		return order
 	}
-	return compareBool(x.isPrimary(), y.isPrimary())
+	return p.comparePrimaryRole(x, y)
 }
 
 // selectActive activates the best connection.

@@ -82,6 +82,9 @@ type Pool struct {
 	// roundTrips holds the least measured round trip by endpoint.getLocation.
 	roundTrips map[string]time.Duration
 	survey     survey
+	// prefersPrimary is set in half of the pools that have only two near voters. If one of those is the primary, the
+	// other would otherwise carry the whole fleet.
+	prefersPrimary bool
 	// connections is ordered from the best to the worst.
 	connections []*connection
 	// active is nil only if connections is empty.

@@ -29,7 +29,7 @@ type zonedMember struct {
 	name, zone    string
 	isGatewayOnly bool
 	// A member that is down refuses dials, unless it dropsPackets.
-	isDown, dropsPackets, hasNoPrimary, isShedding bool
+	isDown, dropsPackets, hasNoPrimary, isShedding, isPrimary bool
 	// isFull makes a voter refer its clients to the gateway-only members.
 	isFull      bool
 	pausedUntil time.Duration
@@ -121,7 +121,9 @@ func (m *zonedCell) changeMembers(members []*zonedMember, change func(*zonedMemb
 }
 
 func (g *zonedMember) getStatus() *wire.GatewayStatus {
-	return &wire.GatewayStatus{Name: g.name, CellId: 1, Serving: !g.hasNoPrimary, Shedding: g.isShedding}
+	return &wire.GatewayStatus{
+		Name: g.name, CellId: 1, Serving: !g.hasNoPrimary, Shedding: g.isShedding, IsPrimary: g.isPrimary,
+	}
 }
 
 // getWorkDelay returns the time until the member's process runs.
