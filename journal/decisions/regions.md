@@ -47,3 +47,26 @@ The first silent failure takes 180 ms to detect instead of 60, so short runs hav
 
 With a master lease of 50 ms, 1,000-1,500 workers and six cores, the p99 was 51 ms without faults and 221 ms with a silent primary. Two runs with kills had 190 and 206 ms, but their generators lagged by 33 and 54 ms.
 The median outage of one was 93 ms, against 72 without the lease. On six cores the run without faults and without a lease had 52 ms, after a transfer from the second region.
+
+## On separate machines
+
+With 6,000 workers on 4-core machines with steal, the first runs had 99 ms without faults, 297 under kills and 1,033 with a silent primary. Their timelines showed five causes.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| With a silent primary, the slowest writes spent 1,140 ms in retries | Writes that had waited for the election made the other near voter report a write backlog, so its clients delayed their hedges by a second | A write's wait before the election does not count |
+| Both fault runs became slow once a voter beside the clients had won an election | The second region has just under twice the latency of the first, so any jitter made the near voter "much faster" | A voter with more clients gets no credit for up to half of the propagation. Steal can still elect it |
+| Takeovers of 20 s | The dials of served clients [slowed the lease clock](../bugs/known-3-slow-lease-clock-during-failovers.md) | The primary refuses them |
+| Without faults, the primary stayed in the second region for 40% of the run | A transfer for steal, before the delays began, had started the backoff of 34 s | The backoff ends once the propagation alone is twice the predecessor's latency |
+| Without faults and with the primary beside the clients, the p99 was 145 ms even on idle machines | All clients used the other near voter, at 88,000 packets a second. The primary used 0.38 cores | Half of the clients prefer the primary if only two voters are near |
+
+The first four changes were measured together, once on each of two groups of machines. They had 140 and 156 ms under kills, and 251 and 279 with a silent primary, without a violation. The second group's generators
+lagged by 11-21 ms. On the first group the code before had 145 ms under kills, so those changes remove the bad mode, and do not speed up the good one.
+The silent case is now set by its outage: 60 ms for the detection, 61 for the election and 48 for the first commit, and then two round trips for a write.
+
+The last change ran on one busy machine, with 6,000 workers and three processors for each voter. The two near voters then used 1.2-1.3 cores each instead of 1.9 and 0.6, and their clients' median fell from 33 to 27-28 ms.
+The writes' p99 was 63 and 116 ms against 115, but the generator lagged by 11, 32 and 13 ms, so those figures say little.
+
+**Not changed.** The drill allows one transfer when its delays begin, and one when its workers connect. Without clients, a primary in the third region cannot tell the first region from the second.
+We also considered a longer backoff after a transfer, because the role moved three times in one run of the large fleet. Those transfers were 3, 27 and 78 s into a preload of five minutes, and each left a machine
+whose work took 2.0-3.2 times as long, for one with under half of its latency.
