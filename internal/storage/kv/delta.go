@@ -26,7 +26,6 @@ const (
 	// keyOverheadBytes approximates the index entries of one key.
 	keyOverheadBytes   = 32
 	slotHashShift      = 32
-	slotsPerCacheLine  = cpucache.LineBytes / 8
 	unindexedHashCount = 2048
 	// prefetchDistance is how many records ahead a loop loads into the CPU's cache.
 	prefetchDistance = 16
@@ -37,11 +36,7 @@ var (
 	spareChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 )
 
-// hashKey gives keys that differ only in their first byte slots in one cache line. Such keys, like the two records of a
-// file, are used together.
-func hashKey(key []byte) uint32 {
-	return uint32(maphash.Bytes(hashSeed, key[min(len(key), 1):])) ^ uint32(getPartitionIndex(key)%slotsPerCacheLine)
-}
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
 // keyRange is [lower, upper). A nil bound is open.
 type keyRange struct{ lower, upper []byte }
