@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/subscriber"
@@ -95,7 +96,7 @@ func (e *engine) receiveSuccessor(successor *peerwire.Genesis) {
 	identity := replica.ReadIdentity(e.directory)
 	if core := e.replica.Subscriber; core != nil {
 		e.server.inbox.Put(node.ReplicaFunc{Replica: e.replica, Run: func() { core.ReceiveGenesis("a voter", successor) }})
-	} else if consensus.IsSuccessor(successor, identity.GetGenesis()) {
+	} else if lineage.IsSuccessor(successor, identity.GetGenesis()) {
 		identity.Successor = successor
 		e.stop(&consensus.AdoptionError{Identity: identity})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
@@ -30,7 +31,7 @@ func (e *ConflictError) Unwrap() error { return e.error }
 // recordColdStart is called when the floor entry of a cold start is delivered. It returns the new configuration.
 func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
 	var body logwire.Entry
-	_ = body.UnmarshalVT(GetPayload(floorEntry)) // The state machine reports the error.
+	_ = body.UnmarshalVT(entrydata.GetPayload(floorEntry)) // The state machine reports the error.
 	c := &n.configuration
 	c.ColdStarts = append(c.ColdStarts[max(0, len(c.ColdStarts)+1-maxStoredColdStarts):],
 		&peerwire.ColdStart{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1, Floor: body.ColdStartFloor})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
@@ -88,7 +89,7 @@ func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.
 	forgotten, current := newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, peerwire.DiskTrust_DISK_CONFIRMED, 200)
 	forgotten.advanceTime(4 * time.Second)
 	for range 10 {
-		require.True(t, forgotten.primary.Propose(AppendPayloadHeader(nil)))
+		require.True(t, forgotten.primary.Propose(entrydata.AppendPayloadHeader(nil)))
 	}
 	forgotten.advanceTime(time.Second)
 	index := slices.IndexFunc(forgotten.replicas, func(r *lockstepReplica) bool { return r != forgotten.primary })
@@ -106,7 +107,7 @@ func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.
 	commitIndex := primary.CommitIndex()
 	current.pauseAllExcept(primary)
 	returning.isPaused = false
-	require.True(t, primary.Propose(AppendPayloadHeader(nil)))
+	require.True(t, primary.Propose(entrydata.AppendPayloadHeader(nil)))
 	current.advanceTime(100 * time.Millisecond)
 	require.Equal(t, commitIndex, primary.CommitIndex(), "only the primary has the entry")
 	require.ErrorIs(t, returning.StopReason(), ErrLogConflict)
@@ -121,7 +122,7 @@ func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *t
 	current.replicas[index].isPaused = true
 	current.advanceTime(5 * time.Second)
 	primary := current.primary
-	require.True(t, primary.Propose(AppendPayloadHeader(nil))) // The forgotten log has one more incarnation.
+	require.True(t, primary.Propose(entrydata.AppendPayloadHeader(nil))) // The forgotten log has one more incarnation.
 	current.advanceTime(time.Second)
 	require.Equal(t, returning.Term(), primary.Term())
 	require.LessOrEqual(t, returning.CommitIndex(), primary.CommitIndex())

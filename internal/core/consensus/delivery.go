@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 )
@@ -51,7 +52,7 @@ func (n *Node) maybeDeliverUnsynced() {
 		return // The library has synced entries left to offer.
 	}
 	if end := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
-		return entry.GetIndex() > progress.commitIndex || getEntryData(entry, entryKindPayload) == nil
+		return entry.GetIndex() > progress.commitIndex || entrydata.GetBody(entry, entrydata.KindPayload) == nil
 	}); end >= 0 {
 		entries = entries[:end]
 	}
@@ -70,13 +71,13 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 		if expected := n.progress.deliveredIndex + 1 + uint64(i); entry.GetIndex() != expected {
 			invariant.Fail("the delivered entry has index %d, expected %d", entry.GetIndex(), expected)
 		}
-		committed := logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
+		committed := logwire.CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: entrydata.GetPayload(entry)}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			committed.Configuration = n.applyConfigurationChange(entry)
-		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
+		} else if data := entrydata.GetBody(entry, entrydata.KindAdmission); data != nil {
 			committed.Configuration = n.incarnations.ApplyRejoin(entry.GetIndex())
 			n.applyRejoin(entry.GetIndex(), data)
-		} else if getEntryData(entry, entryKindFloor) != nil {
+		} else if entrydata.GetBody(entry, entrydata.KindFloor) != nil {
 			committed.Configuration = n.recordColdStart(entry)
 		}
 		if n.stopReason != nil {

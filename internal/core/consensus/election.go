@@ -11,6 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus/electorate"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/consensus/placement"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
@@ -295,7 +296,7 @@ func (n *Node) countVote(vote recovery.Answer) {
 	}
 	if !voters.HasQuorum(votes.IsVerified) {
 		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
-		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
+		n.raft.Propose(entrydata.EncodeFloor(n.options.GetWallTime(n.now)))
 	}
 	n.proposeVoterIncarnations(votes)
 	n.drainRaft()

@@ -68,8 +68,8 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		LatencyNs:      int64(n.location.survey.GetSteadyLatency()),
 		AdmissionIndex: n.getRejoinIndex(receiver), RecordsIncarnations: true,
 		ReceiverIncarnation: n.incarnations.FindLatest(receiver.RaftID), SupportedStateFormat: wire.StateFormatVersion,
-		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember,
-		MaxCounterOffset: n.getMaxGeneration() * generation.Step,
+		BootstrapChecksum: n.founder.Checksum(), ReplacesMember: n.founder.ReplacesMember(),
+		MaxCounterOffset: n.founder.MaxGeneration() * generation.Step,
 	}
 	// A silent receiver may be answering to an address that a change has replaced.
 	if receiver.Status != nil && receiver.Status.MembershipVersion < status.MembershipVersion ||

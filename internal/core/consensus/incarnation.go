@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -13,22 +14,6 @@ import (
 // ErrSuperseded reports that the cell has admitted another copy of the replica's data directory. The caller must
 // mark the data as outdated and start the replica again.
 var ErrSuperseded = errors.New("another copy of the data directory has run as this member")
-
-// DecodeIncarnation returns the admission in entry, with its position, if it begins an incarnation. Otherwise it
-// returns nil.
-func DecodeIncarnation(entry *raftpb.Entry) *peerwire.Admission {
-	data := getEntryData(entry, entryKindAdmission)
-	if data == nil {
-		return nil
-	}
-	decoded := &peerwire.Admission{}
-	err := decoded.UnmarshalVT(data)
-	if err != nil || decoded.RaftId == 0 {
-		return nil
-	}
-	decoded.Position = &peerwire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	return decoded
-}
 
 // getOwnIncarnation relies on detectSupersession, which keeps the admission of a successor out of a verified log.
 func (n *Node) getOwnIncarnation() uint64 {
@@ -81,7 +66,7 @@ func (n *Node) listCountedIncarnations() []uint64 {
 func (n *Node) proposeVoterIncarnations(votes recovery.Tally) {
 	for _, vote := range votes {
 		if raftID := vote.Message.GetFrom(); n.incarnations.IsNew(raftID, vote.Incarnation, vote.Trust) {
-			n.raft.Propose(encodeAdmission(&peerwire.Admission{RaftId: raftID, Nonce: vote.Incarnation}))
+			n.raft.Propose(entrydata.EncodeAdmission(&peerwire.Admission{RaftId: raftID, Nonce: vote.Incarnation}))
 		}
 	}
 }
@@ -91,7 +76,7 @@ func (n *Node) proposeVoterIncarnations(votes recovery.Tally) {
 func (n *Node) recordAppendedIncarnations(entries []*raftpb.Entry) {
 	n.incarnations.RecordTruncation(entries[0].GetIndex())
 	for _, entry := range entries {
-		if incarnation := DecodeIncarnation(entry); incarnation != nil {
+		if incarnation := entrydata.DecodeIncarnation(entry); incarnation != nil {
 			n.incarnations.RecordAppend(incarnation, n.exchange.sequence)
 		}
 	}
@@ -115,5 +100,5 @@ func (n *Node) detectSupersession(incarnation *peerwire.Admission) bool {
 
 // detectSupersedingEntry calls detectSupersession for entries that are about to be stored.
 func (n *Node) detectSupersedingEntry(entries []*raftpb.Entry) bool {
-	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return n.detectSupersession(DecodeIncarnation(entry)) })
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return n.detectSupersession(entrydata.DecodeIncarnation(entry)) })
 }

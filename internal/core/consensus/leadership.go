@@ -125,7 +125,7 @@ func (n *Node) RecordActivity() {
 	}
 }
 
-// Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
+// Propose appends an entry whose data starts with entrydata.AppendPayloadHeader, and copies data. It returns
 // false on a backup, during a transfer, and while too many entries are unapplied.
 func (n *Node) Propose(data []byte) bool {
 	if n.leadership == nil {

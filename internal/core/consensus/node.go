@@ -10,7 +10,9 @@
 //   - placement: the speed of each voter as the primary
 //   - detector: the silence timeout
 //   - directory: the addresses and the latest statuses of the peers
+//   - founding: whether to form or join a cell, and its genesis
 //   - raftconfig: the membership, and majorities of its voters
+//   - entrydata: the encoding of log entries
 //   - logcache: entries that were read from the disk
 //   - logposition and timing: the values that these share
 package consensus
@@ -28,6 +30,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus/detector"
 	"github.com/rookline/lockcell/internal/core/consensus/directory"
+	"github.com/rookline/lockcell/internal/core/consensus/founding"
 	"github.com/rookline/lockcell/internal/core/consensus/logcache"
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
@@ -83,7 +86,7 @@ type StoredState struct {
 	AppliedIndex uint64
 	// Configuration is the encoded peerwire.Configuration at AppliedIndex.
 	Configuration []byte
-	// Incarnations holds the results of DecodeIncarnation for the entries after AppliedIndex.
+	// Incarnations holds the results of entrydata.DecodeIncarnation for the entries after AppliedIndex.
 	Incarnations []*peerwire.Admission
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
@@ -118,6 +121,7 @@ type Node struct {
 	lag           lag.Monitor
 	configuration raftconfig.Configuration
 	directory     directory.Directory[peerState]
+	founder       founding.Founder[peerState]
 	exchange      exchange
 	rejoin        recovery.Rejoin
 	incarnations  recovery.Incarnations
@@ -129,15 +133,9 @@ type Node struct {
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
-	bootstrapChecksum uint64
-	replacesMember    bool
-	storedGeneration  uint64
-	unverified        unverifiedGeneration
-	stopReason        error
+	stopReason error
 	// permitsSubscribers says that the cell has adopted state format 6.
 	permitsSubscribers bool
-	// restored is the configuration of a restored state, until the replica belongs to a cell.
-	restored *peerwire.Configuration
 }
 
 // NewNode starts a replica's consensus at the clock reading now.
@@ -146,11 +144,8 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 	n := &Node{
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
-		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
-		replacesMember:    stored.ReplacesMember,
-		storedGeneration:  stored.MaxGeneration,
-		restored:          decodeRestoredConfiguration(stored),
 	}
+	n.founder = n.newFounder(stored)
 	n.detector = detector.New(options.Timing)
 	n.location.survey.Zone, n.location.startedAt = options.Zone, now
 	n.logCache = logcache.New(stored.Log, effects.ReadLog)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/consensus/raftconfig"
 	"github.com/rookline/lockcell/internal/core/consensus/recovery"
@@ -99,7 +100,7 @@ func (n *Node) maybeProposeRejoin(requester *peer) {
 		return
 	}
 	l.getFollower(requester.RaftID).caughtUp = false
-	isProposed := n.Propose(encodeAdmission(entry))
+	isProposed := n.Propose(entrydata.EncodeAdmission(entry))
 	if isProposed {
 		l.rejoins[requester.Name] = rejoinRequest{nonce: status.Nonce}
 		n.drainRaft() // The previous incarnation must not acknowledge the entry.

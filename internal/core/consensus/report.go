@@ -147,7 +147,7 @@ func (n *Node) describeMissingCell() string {
 	if n.directory.HasPeerThatExcludesSelf() {
 		return "the replica belongs to no cell: it was removed from that of its peers, or never added. Stop it, or run `lockcell member add`"
 	}
-	if problem := n.describeInitializationRefusal(); problem != "" {
+	if problem := n.founder.DescribeRefusal(); problem != "" {
 		return "the replica belongs to no cell" + silentPeers + "; " + problem
 	}
 	if silentPeers == "" {

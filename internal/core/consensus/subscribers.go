@@ -107,10 +107,6 @@ func (n *Node) maybeBecomeSubscriber() {
 // ReportSubscription gives an uninitialized replica the evidence of an earlier cell that a subscriber has outlived.
 func (n *Node) ReportSubscription(name string, subscription *peerwire.Subscription) {
 	if n.rejoin.IsUninitialized() {
-		n.storedGeneration = max(n.storedGeneration, subscription.Generation)
-		n.recordUnverifiedGeneration(name, subscription.UnverifiedGeneration)
-		if subscription.IsMember {
-			n.recordExistingCell(name)
-		}
+		n.founder.RecordSubscription(name, subscription, n.now, n.now+memberReportLifetime)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logcache"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/consensus/timing"
@@ -150,7 +150,7 @@ func (l *Log) Read(index uint64, maxBytes int) (entries []logwire.CommittedEntry
 	request := logcache.Request{Low: index, High: l.storedIndex + 1, MaxBytes: uint64(maxBytes)}
 	for _, entry := range l.reads.GetEntries(request, l.now) {
 		entries = append(entries, logwire.CommittedEntry{
-			Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: consensus.GetPayload(entry),
+			Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: entrydata.GetPayload(entry),
 		})
 	}
 	return entries

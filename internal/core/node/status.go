@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -52,7 +52,7 @@ func (n *Node) updateStatus() {
 		return
 	}
 	n.aliasMembership = n.view.Membership
-	if aliasIDs := consensus.ListAliasIDs(
+	if aliasIDs := lineage.ListAliasIDs(
 		genesis,
 		n.aliasMembership,
 	); status != n.status ||

@@ -3,7 +3,7 @@ package primary
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -79,7 +79,7 @@ func (p *Proposer) proposeEntry(selected selection) bool {
 	advance := term.clock.getAdvance(p.now, p.node.CountUncommitted())
 	extraBudgets := p.getExtraExpiryBudgets()
 	upgradeFormat, memberChanges := p.getUpgradeFormat(), p.ListUnrecordedMemberChanges()
-	term.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{
+	term.buffer = wire.AppendMessage(entrydata.AppendPayloadHeader(term.buffer[:0]), &logwire.Entry{
 		ClockAdvanceNs: int64(advance), TimeUnixUs: p.options.GetWallTime(p.now).UnixMicro(),
 		ExtendLeases: term.clock.extendLeases, OutageMs: uint32(term.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: p.getCellDiskPressure(), DefersDueWork: !p.isSliceAllowed(),

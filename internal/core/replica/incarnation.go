@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
@@ -18,7 +19,7 @@ func readIncarnations(log raftlog.Log, appliedIndex uint64) (incarnations []*pee
 			return nil, fmt.Errorf("read the log from index %d: %w", index, err)
 		}
 		for _, entry := range entries {
-			if incarnation := consensus.DecodeIncarnation(entry); incarnation != nil {
+			if incarnation := entrydata.DecodeIncarnation(entry); incarnation != nil {
 				incarnations = append(incarnations, incarnation)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -16,7 +17,7 @@ import (
 // DetachState turns the state of a cell into the restored state from which its successor is formed. It can be repeated.
 // effectiveDelay is as in state.DelayGrants.
 func DetachState(
-	store kv.Store, restore consensus.Restore, grantDelay time.Duration,
+	store kv.Store, restore lineage.Restore, grantDelay time.Duration,
 ) (effectiveDelay time.Duration, err error) {
 	if err := state.PrepareRestore(store); err != nil {
 		return 0, err
@@ -52,8 +53,8 @@ func RestoreInPlace(disk Disk, flushState func() error) error {
 		return fmt.Errorf("%w: the state checksum at index %d is %016x, expected %016x at the promoted index %d",
 			consensus.ErrDataLoss, position.Index, position.Checksum, promotion.StateChecksum, promotion.Index)
 	}
-	restore := consensus.Restore{
-		LineageIDs: consensus.ListLineageIDs(identity.Genesis), MinGeneration: promotion.MinGeneration,
+	restore := lineage.Restore{
+		LineageIDs: lineage.ListIDs(identity.Genesis), MinGeneration: promotion.MinGeneration,
 		Promotion: promotion,
 	}
 	if _, err := DetachState(disk.Store(), restore, position.GrantDelay); err != nil {

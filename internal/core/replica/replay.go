@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/core/apply"
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -43,7 +43,7 @@ func ReplayLog(store kv.Store, source Disk, lastIndex uint64) error {
 				logwire.CommittedEntry{
 					Index:   entry.GetIndex(),
 					Term:    entry.GetTerm(),
-					Payload: consensus.GetPayload(entry),
+					Payload: entrydata.GetPayload(entry),
 				},
 			)
 		}

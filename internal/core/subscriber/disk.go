@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
 	"github.com/rookline/lockcell/internal/core/logstream"
 	"github.com/rookline/lockcell/internal/core/replica"
@@ -96,7 +97,7 @@ func WriteLog(log raftlog.Log, writes []LogWrite) error {
 		for index, entry := range write.Entries {
 			entries[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index}
 			if entry.Payload != nil {
-				entries[index].Data = append(consensus.AppendPayloadHeader(nil), entry.Payload...)
+				entries[index].Data = append(entrydata.AppendPayloadHeader(nil), entry.Payload...)
 			}
 		}
 		last := entries[len(entries)-1]

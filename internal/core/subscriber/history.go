@@ -6,6 +6,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/consensus/logposition"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
@@ -33,7 +34,7 @@ func (c *Core) ReceiveGenesis(peer string, genesis *peerwire.Genesis) {
 		identity := &peerwire.Identity{Name: c.identity.Name, IsSubscriber: true, Genesis: genesis}
 		identity.Promotion, identity.IsFormerMember = c.identity.Promotion, c.identity.IsFormerMember
 		c.stop(&consensus.AdoptionError{Identity: identity})
-	case consensus.IsSuccessor(genesis, own):
+	case lineage.IsSuccessor(genesis, own):
 		class := consensus.ErrLogConflict
 		if promotion := genesis.Promotion; promotion.GetIsPlanned() && promotion.CellId == own.CellId &&
 			c.applied.Position().Revision <= promotion.Revision {

@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/generation"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -41,7 +41,7 @@ func Restore(r io.Reader, dataDirectory string, options RestoreOptions) (Summary
 		if err != nil {
 			return err
 		}
-		restore := consensus.Restore{
+		restore := lineage.Restore{
 			VoterIDs: summary.voterIDs, LineageIDs: summary.lineageIDs,
 			MinGeneration: options.MinGeneration, IsCopy: options.IsCopy,
 		}

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/lineage"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -26,7 +26,7 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader, genesis *peerwire.G
 	// The buffer keeps its first error and returns it from every later call.
 	output := bufio.NewWriterSize(io.MultiWriter(checksum, w), bufferBytes)
 	_, _ = output.WriteString(magic)
-	writeHeader(output, position, consensus.ListLineageIDs(genesis))
+	writeHeader(output, position, lineage.ListIDs(genesis))
 	err = state.VerifyRecords(view, func(key, value []byte) error { return cmp.Or(ctx.Err(), writeRecord(output, key, value)) })
 	if err != nil {
 		return err

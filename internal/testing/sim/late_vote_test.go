@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
@@ -62,7 +62,7 @@ func TestLateVoteOfAnEarlierStartDoesNotSupersedeALaterStart(t *testing.T) {
 		s.dropMessages(func(message *peerwire.PeerMessage) bool {
 			if hasRaftType(message, raftpb.MsgApp) {
 				for _, entry := range raftadapter.DecodeMessage(message).Entries {
-					if incarnation := consensus.DecodeIncarnation(entry); incarnation != nil && entry.GetTerm() == message.Raft.Term {
+					if incarnation := entrydata.DecodeIncarnation(entry); incarnation != nil && entry.GetTerm() == message.Raft.Term {
 						nonceByIndex[entry.GetIndex()] = incarnation.Nonce
 					}
 				}

@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -427,7 +427,7 @@ func TestAppliedExtensionIsNotRepeated(t *testing.T) {
 func carriesExtension(message *peerwire.PeerMessage) bool {
 	return slices.ContainsFunc(message.Raft.GetEntries(), func(entry *peerwire.RaftEntry) bool {
 		var body logwire.Entry
-		return body.UnmarshalVT(consensus.GetPayload(&raftpb.Entry{Data: entry.Data})) == nil && body.ExtendLeases
+		return body.UnmarshalVT(entrydata.GetPayload(&raftpb.Entry{Data: entry.Data})) == nil && body.ExtendLeases
 	})
 }
 

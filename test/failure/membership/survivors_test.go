@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/consensus/entrydata"
 	"github.com/rookline/lockcell/internal/protocol/logwire"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
@@ -36,7 +36,7 @@ func appendUncommittedWrites(t *testing.T, primary *localcell.Replica, path stri
 			Id: &wire.RequestId{Key: fmt.Sprint(index)}, Operation: &wire.Request_Transaction{Transaction: put},
 		}
 		batch := &logwire.CommandBatch{Commands: []*logwire.Command{{Request: request}}}
-		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil),
+		data := wire.AppendMessage(entrydata.AppendPayloadHeader(nil),
 			&logwire.Entry{Batches: []*logwire.CommandBatch{batch}})
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(log.LastIndex() + 1 + index), Data: data})
 	}
