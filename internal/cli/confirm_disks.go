@@ -33,12 +33,11 @@ func newConfirmDisksCommand() *cobra.Command {
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "also confirm a data directory that is a copy or is known to be old")
 	timeout := command.Flags().Duration("timeout", defaultConfirmationTimeout, "how long to wait for a primary")
 	return newClientCommand(command, func(i *invocation, _ []string) error {
-		if err := i.setTimeout(*timeout); err != nil {
+		ctx, cancel, err := i.startPolling(*timeout)
+		if err != nil {
 			return err
 		}
-		ctx, cancel := i.newRequestContext()
 		defer cancel()
-		i.timeout = defaultStatusTimeout
 		if err := confirmDisks(ctx, i, *acceptsDataLoss); err != nil {
 			return err
 		}

@@ -32,12 +32,11 @@ func newInitCommand() *cobra.Command {
 	command.Flags().Var(&floor, "floor", "start revisions, sequencers and session IDs above this number (default: the Unix time in microseconds)")
 	timeout := command.Flags().Duration("timeout", defaultInitializationTimeout, "how long to wait for the replicas")
 	return newClientCommand(command, func(i *invocation, _ []string) error {
-		if err := i.setTimeout(*timeout); err != nil {
+		ctx, cancel, err := i.startPolling(*timeout)
+		if err != nil {
 			return err
 		}
-		ctx, cancel := i.newRequestContext()
 		defer cancel()
-		i.timeout = defaultStatusTimeout
 		status, err := (&initializer{invocation: i, floor: uint64(floor)}).run(ctx)
 		if err != nil {
 			return err

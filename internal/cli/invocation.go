@@ -109,6 +109,16 @@ func (i *invocation) newRequestContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(i.ctx, i.timeout)
 }
 
+// startPolling returns a context that ends after timeout, and limits each later request to defaultStatusTimeout.
+func (i *invocation) startPolling(timeout time.Duration) (context.Context, context.CancelFunc, error) {
+	if err := i.setTimeout(timeout); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := i.newRequestContext()
+	i.timeout = defaultStatusTimeout
+	return ctx, cancel, nil
+}
+
 // connect sets i.cell. After it has succeeded, execute is safe for concurrent use.
 func (i *invocation) connect() (err error) {
 	if i.cell == nil {

@@ -37,11 +37,17 @@ func TestMirrorReplacesDirectoriesInPlaceOfItsEntries(t *testing.T) {
 	}
 }
 
-func TestUnremovableVersionDoesNotStopTheMirror(t *testing.T) {
-	var wrapper []string
-	if os.Geteuid() == 0 {
-		wrapper = requireWrapper(t, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+// requireUnprivilegedWrapper returns a wrapper under which file permissions apply, even if the test runs as root.
+func requireUnprivilegedWrapper(t *testing.T) []string {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		return nil
 	}
+	return requireWrapper(t, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+}
+
+func TestUnremovableVersionDoesNotStopTheMirror(t *testing.T) {
+	wrapper := requireUnprivilegedWrapper(t)
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	directory := t.TempDir()
 	publishVersion := func(content, expectedNote string) string {
@@ -228,10 +234,7 @@ func TestMirrorDeletesNoFileOfACopiedConfigMap(t *testing.T) {
 }
 
 func TestMirrorStartsOnADirectoryWithoutReadOrSearchPermission(t *testing.T) {
-	var wrapper []string
-	if os.Geteuid() == 0 {
-		wrapper = requireWrapper(t, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
-	}
+	wrapper := requireUnprivilegedWrapper(t)
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	directory := t.TempDir()
 	for _, mode := range []os.FileMode{0o700, 0o600, 0o300, 0o050} {

@@ -3,7 +3,6 @@ package wire
 // The formats of the replicated state.
 const (
 	OldestStateFormat = 2
-	StateFormat3      = 3
 	StateFormat4      = 4
 	StateFormat5      = 5
 	StateFormat6      = 6
