@@ -10,7 +10,8 @@ from ._errors import LockcellError, UnavailableError
 from ._models import File
 from ._snapshot import Snapshot, apply_entries
 from ._transport import Transport, build_target
-from ._watch import Watch, open_watch
+from ._watch import open_watch
+from ._watched_copy import WatchedCopy
 
 # An idle mirror refreshes at this interval, which keeps its cursor within the retained history.
 _REFRESH_INTERVAL_SECONDS = 5.0
@@ -60,7 +61,7 @@ class _RefreshResult:
     error: Exception | None = None
 
 
-class Mirror:
+class Mirror(WatchedCopy):
     """The file at a path and all files below it, from Client.mirror().
 
     It exposes only states that the cell had at one revision, and may skip some. It stays current across
@@ -69,13 +70,10 @@ class Mirror:
 
     def __init__(self, transport: Transport, path: str) -> None:
         transport.check_not_inherited()
-        self._transport, self._path = transport, path
-        self._condition = transport.runtime.create_condition()
+        super().__init__(transport, path)
         self._result = _RefreshResult(0, Snapshot({}, 0, 0))
         self._started_count = 0
         self._is_refresh_requested = False
-        self._is_closed = False
-        self._watch: Watch | None = None
 
     async def _open(self) -> Self:
         try:
@@ -122,39 +120,17 @@ class Mirror:
             raise result.error
         return result.snapshot
 
-    async def close(self) -> None:
-        """Stop the mirror. Its snapshots stay valid."""
-        self._stop()
-
-    def _stop(self) -> None:
-        if self._transport.is_inherited:
-            return
-        with self._condition:
-            self._is_closed = True
-            self._condition.notify_all()
-        if watch := self._watch:
-            watch._stop()
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
-
-    def _has_ended(self) -> bool:
-        return self._is_closed or self._transport.is_closed
-
     def _request_refresh(self) -> None:
-        with self._condition:
+        with self._changed:
             if not self._is_refresh_requested:
                 self._is_refresh_requested = True
-                self._condition.notify_all()
+                self._changed.notify_all()
 
     async def _wait_for_result(
         self, is_accepted: Callable[[_RefreshResult], bool], timeout: float | None = None
     ) -> _RefreshResult:
-        with self._condition:
-            if not await self._condition.wait_for(
+        with self._changed:
+            if not await self._changed.wait_for(
                 lambda: self._has_ended() or is_accepted(self._result), timeout
             ):
                 raise TimeoutError(f"no file at or below {self._path!r} changed within {timeout} seconds")
@@ -166,12 +142,12 @@ class Mirror:
     async def _run_refreshes(self) -> None:
         copy = _WorkingCopy(self._transport, self._path)
         while True:
-            with self._condition:
-                await self._condition.wait_for(
+            with self._changed:
+                await self._changed.wait_for(
                     lambda: self._is_refresh_requested or self._has_ended(), _REFRESH_INTERVAL_SECONDS
                 )
                 if self._has_ended():
-                    self._condition.notify_all()
+                    self._changed.notify_all()
                     return
                 self._is_refresh_requested = False
                 self._started_count += 1
@@ -179,9 +155,9 @@ class Mirror:
                 result = _RefreshResult(self._started_count, await copy.refresh())
             except Exception as error:
                 result = _RefreshResult(self._started_count, self._result.snapshot, error)
-            with self._condition:
+            with self._changed:
                 self._result = result
-                self._condition.notify_all()
+                self._changed.notify_all()
 
     async def _run_watches(self) -> None:
         """Request a refresh for each event. The events are not applied, so a lost one does no harm."""
@@ -194,7 +170,7 @@ class Mirror:
                         self._request_refresh()
             except LockcellError:
                 self._request_refresh()
-                with self._condition:
+                with self._changed:
                     delay = random.uniform(0, _MAX_WATCH_RETRY_DELAY_SECONDS)
-                    await self._condition.wait_for(self._has_ended, delay)
+                    await self._changed.wait_for(self._has_ended, delay)
         self._stop()

@@ -16,7 +16,8 @@ from ._group_models import ShardOwner, parse_shard_owner
 from ._models import Event
 from ._ownership import draw_retry_delay
 from ._transport import Transport
-from ._watch import Watch, open_watch
+from ._watch import open_watch
+from ._watched_copy import WatchedCopy
 
 # The delay before route() sends a refused request to the same owner again doubles between these bounds.
 _MIN_RETRY_DELAY_SECONDS = 0.005
@@ -25,7 +26,7 @@ _MAX_RETRY_DELAY_SECONDS = 0.25
 _Result = TypeVar("_Result")
 
 
-class ShardTable:
+class ShardTable(WatchedCopy):
     """The owner of each shard, from Client.open_shard_table().
 
     It applies the events of one watch, so a move costs no read. An entry can be out of
@@ -34,13 +35,10 @@ class ShardTable:
     """
 
     def __init__(self, transport: Transport, path: str) -> None:
-        self._transport, self._path = transport, path
-        self._changed = transport.runtime.create_condition()
+        super().__init__(transport, path)
         self._owners: dict[int, ShardOwner] = {}
         self._shard_count = self._revision = 0
         self._error: LockcellError | None = None
-        self._is_closed = False
-        self._watch: Watch | None = None
 
     async def _open(self) -> Self:
         await self._read_owners()
@@ -106,28 +104,6 @@ class ShardTable:
             if self._has_ended():
                 raise UnavailableError("the shard table or the client is closed")
             return self._revision
-
-    async def close(self) -> None:
-        """Stop following the cell."""
-        self._stop()
-
-    def _stop(self) -> None:
-        if self._transport.is_inherited:
-            return
-        with self._changed:
-            self._is_closed = True
-            self._changed.notify_all()
-        if watch := self._watch:
-            watch._stop()
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
-
-    def _has_ended(self) -> bool:
-        return self._is_closed or self._transport.is_closed
 
     async def _wait_for_next_owner(self, index: int, known: ShardOwner | None, timeout: float) -> None:
         with self._changed:
