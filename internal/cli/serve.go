@@ -86,7 +86,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
 	flags.StringVar(&f.clientCAFile, "tls-client-ca", "",
-		"PEM `file` with further CA certificates, which can vouch only for clients")
+		"PEM `file` with further CA certificates, which can certify only clients")
 	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")
 	flags.BoolVar(&config.Confirmations.CopiedDisk, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
 	flags.BoolVar(&config.Confirmations.DisputedState, "confirm-disputed-state", false, "declare that this replica's state is correct, although another replica has disputed it; also lets a damaged sole voter serve")

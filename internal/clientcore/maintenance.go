@@ -39,7 +39,7 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	p.maintainAt = wakeTime
 }
 
-// abandonConnection closes a connection to which the pool does not want to return.
+// abandonConnection closes a connection that the pool will not use again.
 func (p *Pool) abandonConnection(c *connection, kind ConnectionEventKind, cause error, now time.Duration) {
 	if p.home == c.endpoint {
 		p.home = nil

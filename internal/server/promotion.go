@@ -111,7 +111,7 @@ func (s *server) recordReplacement(cause error) {
 	}
 }
 
-// leaveReplacedCell takes the place of the engine of a replaced voter, whose data directory is closed. With --role
+// leaveReplacedCell runs instead of the engine of a replaced voter, whose data directory is closed. With --role
 // standby it sets the data aside, so that the next engine follows the successor. Otherwise it waits until ctx ends.
 func (s *server) leaveReplacedCell(
 	ctx context.Context, options datadir.Options, successor *peerwire.Genesis, hasLostWrites bool,

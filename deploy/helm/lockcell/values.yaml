@@ -10,7 +10,7 @@ clusterDomain: cluster.local
 # With an empty list, the scheduler spreads the voters where it can, and no member knows its zone.
 zones: []
 
-# A ConfigMap whose key ca.crt has further CAs, which can vouch only for clients.
+# A ConfigMap whose key ca.crt has further CAs, which can certify only clients.
 clientCAConfigMap: ""
 
 # Further flags of "lockcell serve" for all members, such as {LOCKCELL_LOG_LEVEL: debug}.

@@ -129,7 +129,7 @@ func (r *run) freeze(ctx context.Context, members, following []member, plan *wir
 		case isSealed:
 			return fmt.Errorf("%s has not applied the seal yet", m.Name)
 		case m.Primary != "" && time.Since(r.startedAt) > obstacleTimeout:
-			return refuse("%s hears from the serving primary %s; to replace a running cell, add --planned",
+			return refuse("%s still reaches the serving primary %s; to replace a running cell, add --planned",
 				m.Name, m.Primary)
 		default:
 			return fmt.Errorf("%s has been without a primary for %v of the required %v",
@@ -144,7 +144,7 @@ func (m member) isSilent() bool {
 }
 
 // checkReplacedCell precedes the step RESTORE, because the cell may have continued since an earlier run froze the
-// members. A frozen member that hears of that follows the cell again.
+// members. A frozen member that learns of that follows the cell again.
 func (r *run) checkReplacedCell(members []member) (isSealed bool, err error) {
 	sealedBy := members[0].Standby.SealedBy
 	hasSeal := slices.ContainsFunc(members, func(m member) bool { return m.Name == sealedBy })
@@ -163,7 +163,7 @@ func (r *run) checkReplacedCell(members []member) (isSealed bool, err error) {
 	return false, nil
 }
 
-// askReplacedVoters takes the place of checkReplacedCell after the step RESTORE, when the members no longer hear the
+// askReplacedVoters replaces checkReplacedCell after the step RESTORE, when the members no longer reach the
 // voters.
 func (r *run) askReplacedVoters(ctx context.Context, plan *wire.Promotion) error {
 	var voters []member

@@ -74,7 +74,7 @@ func TestFrozenMembersFollowACellThatHasContinued(t *testing.T) {
 		f.putAndReplicate("/file", "after the partition")
 
 		startAll(f.Standbys)
-		f.requireRefusal(f.newOptions(f.Standbys), "hears from the serving primary")
+		f.requireRefusal(f.newOptions(f.Standbys), "still reaches the serving primary")
 		f.promote(f.newPlannedOptions(f.Standbys))
 		f.requireContent("/file", "after the partition")
 	})

@@ -417,7 +417,7 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 		withThird := func(third *servertest.Replica) promotion.Options {
 			return f.newOptions(members{f.Standbys[0], f.Standbys[1], third})
 		}
-		requireRefusal(f.newOptions(f.Standbys), "hears from the serving primary")
+		requireRefusal(f.newOptions(f.Standbys), "still reaches the serving primary")
 		response, err := f.newOptions(nil).Call(f.t.Context(), f.Standbys[0].ClientAddress, f.newFreezeRequest())
 		require.ErrorContains(f.t, err, "has been without a primary for", "%v", response)
 

@@ -162,7 +162,7 @@ func (l *Log) FinishRead(request logcache.Request, entries []*raftpb.Entry) {
 }
 
 // SetConfirmed takes a state that a voter has confirmed, unless a later one is known. A gateway passes only those
-// of its parent, never its own checksums, so that two gateways cannot vouch for each other.
+// of its parent, never its own checksums, so that two gateways cannot confirm each other.
 func (l *Log) SetConfirmed(confirmed *peerwire.ConfirmedState) {
 	if confirmed.GetIndex() > l.confirmed.GetIndex() {
 		l.confirmed = confirmed

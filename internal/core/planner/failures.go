@@ -33,7 +33,7 @@ func (r *round) getReportAge(s *shard) time.Duration {
 	return r.LeaseClock - max(s.GetReportedAt(), s.Failure.RetryAt)
 }
 
-// isUnconfirmed reports whether s has recently failed on any worker, so that a further failure would be no surprise.
+// isUnconfirmed reports whether s has recently failed on any worker, so that a further failure is expected.
 func (r *round) isUnconfirmed(s *shard) bool {
 	isWorker := func(sessionID uint64) bool { return r.findWorker(sessionID).SessionID != 0 }
 	return r.hasFailed(s) || s.Failure.IsCurrent(r.LeaseClock, isWorker)

@@ -25,7 +25,7 @@ func isFailureReason(reason wire.Event_Cause) bool {
 }
 
 // canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does
-// not cancel its other moves for balance, because each of those takes place only if its own preparation succeeds.
+// not cancel its other moves for balance, because each of those starts only if its own preparation succeeds.
 func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
 	if !w.Prepares && !s.Preparation.IsPrepared {
 		return false

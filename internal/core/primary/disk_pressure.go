@@ -18,7 +18,7 @@ const maxDiskPressure = logwire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 // refuses the same commands, and a retry of an executed command still gets its stored result.
 type diskPressure struct {
 	own logwire.DiskPressure
-	// inherited is the cell's pressure when this replica last heard from another primary.
+	// inherited is the cell's pressure before this replica became the primary.
 	inherited logwire.DiskPressure
 	// reports holds the replies, by Raft ID, to this replica since it became the primary at electedAt.
 	reports   map[uint64]diskReport

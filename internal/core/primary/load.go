@@ -25,7 +25,7 @@ type loadReport struct {
 	receivedAt time.Duration
 }
 
-// loadTable sums the latest report of each voter, so the primary knows of all gateways and hears from none.
+// loadTable sums the latest report of each voter, so the primary covers all gateways without a message from any.
 type loadTable struct {
 	reports []loadReport
 	total   memberLoad

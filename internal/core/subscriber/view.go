@@ -102,7 +102,7 @@ func (c *Core) describeProblem() string {
 	case namesake != nil && !namesake.IsSubscriber:
 		return "a member of the cell has this --name: choose another, or run `lockcell member remove`"
 	case c.IsFrozen():
-		return "its promotion is unfinished: repeat `lockcell promote`, or wait until it hears a primary again"
+		return "its promotion is unfinished: repeat `lockcell promote`, or wait until it reaches a primary again"
 	case c.identity.Genesis == nil:
 		return c.describeMissingParent("no voter of a cell has answered")
 	case c.parent.Name == "" || c.parent.IsSilent:

@@ -109,7 +109,7 @@ func (c *Credentials) verifyClient(state tls.ConnectionState) error {
 		return fmt.Errorf("the certificate has no common name and %d URI names, expected one", len(leaf.URIs))
 	}
 	if role := GetRole(leaf); role != RoleClient && !c.current.Load().isTrusted(state.VerifiedChains) {
-		return fmt.Errorf("certificate %q has role %s, for which a client CA cannot vouch", principal, role)
+		return fmt.Errorf("certificate %q has role %s, which a client CA cannot certify", principal, role)
 	}
 	return validateName(principal)
 }

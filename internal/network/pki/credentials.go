@@ -27,7 +27,7 @@ type Files struct {
 	CA          string
 	Certificate string
 	Key         string
-	// ClientCA, unless it is empty, holds further CA certificates that can vouch only for the role client.
+	// ClientCA, unless it is empty, holds further CA certificates that can certify only the role client.
 	ClientCA string
 	// ReplicaName, unless it is empty, makes Load and each reload refuse a certificate that fails CheckReplica.
 	ReplicaName string
@@ -121,7 +121,7 @@ func (c *Credentials) checkReplica(g *generation, name string) error {
 }
 
 // IsTrusted reports whether one of the chains that an earlier handshake verified is still unexpired
-// and ends in a CA that may vouch for the role of its certificate.
+// and ends in a CA that may certify the role of its certificate.
 func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
 	return c.getGeneration().isTrusted(chains)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/peerwire"
 )
 
-// isConfirmation selects the messages with which a replica vouches for a primary.
+// isConfirmation selects the messages with which a replica confirms a primary.
 func isConfirmation(message *peerwire.PeerMessage) bool {
 	return message.HeartbeatReply != nil || message.ReadIndexReply != nil
 }
