@@ -1,6 +1,6 @@
 # placement-1: the planner repeated a refused command without end
 
-**Who found it.** The fixer `placement`, from a lead.
+**Who found it.** The model that worked on `placement`, from a hint.
 
 **How it showed.** In state format 4, five minutes after a group with failed shards had shrunk from 128 to 64, every plan had the same refused
 `FORGET_FAILURES`.

@@ -1,6 +1,6 @@
 # placement-2: failures on workers that had left kept all shards from a new one
 
-**Who found it.** The fixer `placement`, from a lead.
+**Who found it.** The model that worked on `placement`, from a hint.
 
 **How it showed.** Two workers failed to prepare every shard and left. Their healthy replacement got none.
 

@@ -1,6 +1,6 @@
 # placement-3: a Go worker joined again during `Client.Close`
 
-**Who found it.** The fixer `placement`, from a lead.
+**Who found it.** The model that worked on `placement`, from a hint.
 
 **How it showed.** While `Close` waited for a slow handler of another worker, one that had exceeded its `ReleaseTimeout` started a new handler.
 

@@ -1,6 +1,6 @@
 # placement-4: after each backoff, a bad worker interrupted its whole share
 
-**Who found it.** The fixer `placement`, with `shard-fleet --set scenario=misbehavior --set workers=60`.
+**Who found it.** The model that worked on `placement`, with `shard-fleet --set scenario=misbehavior --set workers=60`.
 
 **How it showed.** The later phase had 99.891% of its shards served, and expects 99.9%.
 

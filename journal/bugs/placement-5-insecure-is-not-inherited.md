@@ -1,6 +1,6 @@
 # placement-5: `--insecure` did not reach the commands inside `lock`
 
-**Who found it.** The fixer `placement`, from a lead.
+**Who found it.** The model that worked on `placement`, from a hint.
 
 **How it showed.** On another user's cell, `lock --insecure` got its lock, and a `put` inside it exited with code 8.
 

@@ -1,6 +1,6 @@
 # rebalancing-1: a repaired shard stays unserved for minutes beside idle bad workers
 
-**Who found it.** The fixer `rebalancing`, with the random schedules of the testers `fleets` and `handlers`. It was not run on real processes.
+**Who found it.** The model that worked on `rebalancing`, with the random schedules of the testers `fleets` and `handlers`. It was not run on real processes.
 
 **How it showed.** A shard is blamed, and then repaired. Some workers fail every shard, and own none. A healthy worker could serve the shard, which stays unserved for minutes.
 Of 2,409 schedules, 17 left a good shard unserved for 2 minutes or more. Three that were traced had this cause, for up to 5 minutes; another is rebalancing-2.

@@ -1,6 +1,6 @@
 # rebalancing-2: an old failure keeps a good shard on a bad worker
 
-**Who found it.** The fixer `rebalancing`, with the random schedules of the testers `fleets` and `handlers`. It was not run on real processes.
+**Who found it.** The model that worked on `rebalancing`, with the random schedules of the testers `fleets` and `handlers`. It was not run on real processes.
 
 **How it showed.** Only two workers can take shards, in a group with a third that is cordoned or about to leave. A shard fails briefly on the first, and moves to the second, which then
 fails everything. Another shard of the first is bad. The good shard stayed on the bad worker for the 15 minutes of the test.

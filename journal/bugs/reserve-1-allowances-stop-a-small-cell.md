@@ -1,6 +1,6 @@
 # reserve-1: requests within the allowances stopped a cell with small disks
 
-**Who found it.** The fixer `reserve`, with the test of [auditor-1](auditor-1-rm-refused-on-exhausted-disks.md).
+**Who found it.** The model that worked on `reserve`, with the test of [auditor-1](auditor-1-rm-refused-on-exhausted-disks.md).
 
 **How it showed.** Disks of 128 MiB were at the threshold of exhaustion, with 2 MiB free. After about 1,050 deletes with keys of 250 bytes, the
 replicas failed with ENOSPC, and did so again after each start.

@@ -13,3 +13,8 @@ can change the term, so an interface for them would have been most of `Node`.
 
 **Check.** A temporary patch hashed every delivered peer message and log record of the simulator, with its time. All 1,816 runs of the
 300 seeds and the scripted scenarios, without those of flow control and fleets, had the same hash and task count before and after.
+
+**Second split.** Standby members and placement brought the package back to 4,696 lines. `founding` took the rules for forming or
+joining a cell with their five fields, `entrydata` the encoding of entries, and `core/lineage` the IDs of a cell's ancestors. That leaves
+4,388 lines. Placement and administration stayed, because they read the leadership's followers and start transfers. All 2,274 runs
+of the simulator with `-short -sim.count 1000` had the same `Result.Fingerprint` and end time before and after.
