@@ -67,7 +67,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [file-history](file-history.md): Replaced contents lie in segments of their directory, and the flush copies them there.
 - [lock-history](lock-history.md): The lock history in hashed buckets, where an event costs no lookup.
 - [log-cost](log-cost.md): What every member pays to apply and flush the log, and what each change gained.
-- [gateway-cpu](gateway-cpu.md): Five small reductions of the CPU time of a gateway, and what the file history costs a cell.
+- [gateway-cpu](gateway-cpu.md): Four small reductions of the CPU time of a gateway, and what the file history costs a cell.
 
 ## The request path
 
