@@ -15,6 +15,7 @@ Each entry records a series of runs: the question, the machines, the results and
 - [bursts](bursts.md): A whole fleet acts at once.
 - [soak-heap-growth](soak-heap-growth.md): The likely cause of heap growth in one soak drill.
 - [overload-curves](overload-curves.md): Throughput and p99 against the offered load for a limited CPU, link, packet rate and disk, beside `65b3af6`.
+- [overload-limits](overload-limits.md): Why a limited CPU, disk or packet rate, large writes and bursts miss their targets.
 - [packet-counts](packet-counts.md): A serving voter's packets by kind, why a queue of 35 ms doubles them, and datagrams in the floor.
 - [drill-collapses](drill-collapses.md): The collapses of `65b3af6` on one machine.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the bug fixes after `3a6293b` cost in speed.
