@@ -39,3 +39,25 @@ the threaded API lost 67 and asyncio 27, so the GIL is not the only cause. With 
 One iteration of the event loop then took 8 s, which also delayed the renewals on open connections. Keeping a handshake that has timed out, and starting no other while it is unanswered, did not help
 (108 expired): the dials of the first seconds all start before one has timed out. Letting no renewal of the process dial an address that has an overdue dial cut the abandoned handshakes to 140, but 27 sessions still expired, and 39 of 150 with threads.
 Neither was kept. `test_scarce_cpu.py` has the expected failures.
+
+**The outage no longer multiplies the dials.** Counting the calls in each phase showed that the 13 s of the pause had 1,870 dials, and with threads cost over four times the steady CPU time. The earlier
+attempts had each removed one of these causes, and left the others:
+
+- A renewal's dial that times out at a member's own address stays open until the member sends anything, and counts as a renewal that the member holds. It is then closed, so a handshake that is no longer needed is never completed.
+- A renewal waits for the result of another session's dial, and no copy starts while every endpoint holds a renewal.
+- The threads that polled the open connections of an endpoint hid them from each other, and dialed although the member held a renewal.
+- A hedge is postponed by five times the delay with which its copy started, and by at most two hedge delays. This alone lowered the completed dials of the limited asyncio process, after its start, from 230-330 to 70-160.
+
+| 180 sessions of 90 clients | Before | After |
+|---|---|---|
+| Dials during the pause, without a limit | 1,870 | 240 |
+| CPU during the pause, with threads (steady: 9%) | 40% | 16% |
+| The same with asyncio (steady: 7%) | 13% | 8% |
+| Expired, asyncio with 6% of the time on a core of its own | 7, 9, 0 | 0, 0, 0 |
+| The same with 4% | 37 | 21 |
+| Expired, threads with 10% of the time | 0, 0 | 0, 0 |
+| The same with 6% | 1, 75 | 18, 49 |
+
+The rows with a limit preceded the third change. `test_no_session_expires_after_an_outage` now passes with asyncio, in five runs. **With threads it still fails**, with 21 and 90 expired sessions: that process
+uses 5 to 6% of a core without any fault, so almost nothing is left for the recovery. A thread for each session, and one for each renewal, would have to go. The dials to an address that
+no member advertises, such as a load balancer's, are as before.

@@ -67,6 +67,9 @@ With 8 cores or fewer, one test package of real time runs for every two cores, a
 took 29 minutes from an empty build cache. The other two took 49 minutes, as the sum of their steps in two runs. That leaves 12 minutes of a limit of 90.
 Two packages at once shortened `test` from 835 to 586 s in one passing run. That is not the default, because one run says little about rare failures.
 
+A plain `go test ./...` took 23 minutes on two cores of the busy machine, and the simulation's package exceeded the default timeout of 10 minutes. `TestFlowControl` now runs only
+when `-run` selects it, and its step has all eight seeds. The command then passed in 19 minutes, of which that package took 7. No other package takes over 200 s.
+
 ## The first whole run
 
 On 32 cores, in a new clone with the dependencies already compiled, the three stages took 178, 84 and 250 s, or 8.5 minutes. That run failed twice:

@@ -47,3 +47,5 @@ and 1,000 reads a second, and each Java client also held a lock that fenced its 
 | 1 | 21 | 22, 22 |
 | 2 | 54 | 54, 50 |
 | 3 | 31 | 31, 31 |
+| 4, at a later commit | 26 | 28, 26 |
+| 5 | 22 | 25, 23 |

@@ -25,3 +25,6 @@ A write then queued twice in asyncio, for the internal session and for a connect
 
 I had expected the last two to reach the speed of asyncio. They miss the aim too, and would put [renewals behind all other calls](python-asyncio.md). A library must not set the affinity of its
 caller's threads. A threaded program with many small files should use transactions and `get_files`, which take 128 files in one call.
+
+A `recv` before the `poll` saves a system call if the response has already arrived. It lowered the context switches for each call only from 6.8 to 6.3, in one run each on a busy machine, and was not faster.
+A lock that lets one thread at a time run the client would remove the contention for the GIL, but every other wait of the client would have to release it. A prototype hung at its first writes, and was dropped.
