@@ -7765,7 +7765,7 @@ type AssignShards struct {
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// FAILED_PRECONDITION if the group has had a ChangeGroup or another AssignShards since the plan was made.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// 1 to 1,024. One that is no longer valid is skipped; FAILED_PRECONDITION if all are.
+	// 1 to 2,048. One that is no longer valid is skipped; FAILED_PRECONDITION if all are.
 	Assignments   []*ShardAssignment `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
