@@ -146,6 +146,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [failure-schedules](failure-schedules.md): Random schedules of faults compare failure policies.
 - [fleet-replacement](fleet-replacement.md): The revocations of a round grow with its cost, so a backlog cannot increase itself.
 - [failure-backoff](failure-backoff.md): Backoffs replace the rules that blamed a worker or a shard.
+- [takeover-cache-misses](takeover-cache-misses.md): The last small gains of a takeover, its planner and a router, and why the p99 stays above its target.
 - [large-group-reads](large-group-reads.md): A group of a million shards stalls neither the applying of entries nor consensus.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 

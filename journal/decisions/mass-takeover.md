@@ -129,4 +129,5 @@ No local run had one.
 - **One record for each receiver.** A shard has three keys, which two flushes sort and write. Storing the preparation in the waiter's claim would save about 2 µs of the flush, and none of the applier.
   A record for a block of shards would be rewritten for each of them, because a worker's shards are far apart.
 - **An estimate of the whole crash from its first 2 s** would halve the messages again. It overestimates the crash of one process with many workers, whose shards would then move twice.
-- **Concurrent pages for a router.** With reads of 45 ms, a table of a million shards takes about a minute to load.
+
+[takeover-cache-misses](takeover-cache-misses.md) has the later tuning, and the concurrent pages of a router.
