@@ -24,7 +24,7 @@ Each row has the same 64 seeds. The takeover is calculated from the lease clock 
 | **The announced delay** | 1 | 12.95; 13.42; 13.70 | 0 |
 | The same, and `serving: false` after 600 ms | 1 | 12.95; 13.41; 13.70 | 0 |
 
-On a later tree, seeds 1-104 of the whole scenario passed. The two slowest of the last 96 took 13.90 and 13.52 s, so the margin is still small.
+On a later tree, seeds 1-104 of the whole scenario passed. The two slowest of the last 96 took 13.90 and 13.52 s, so the margin is still small. Seeds 1-24 of all 35 scenarios passed too.
 
 **Not kept.** A higher `common_gap_ns` in the first second also prevented most of those elections. But the backups then learned the long gaps, and noticed the second pause up to 0.5 s later:
 the worst of 54 seeds took 13.96 s. Adding the delay to `idle_delay_ns` needed no new field, but the detector counts that field as elapsed time, and would have forgotten all earlier stalls.

@@ -2,9 +2,22 @@
 
 **Method.** Five voters and the generator shared twelve cores and one disk of a 32-core machine, with TLS. Other tests used the other cores and the same disk. Each figure is one run.
 
+## The four drills
+
+These runs of `overload` had its default settings and the changes below. None failed an operation or put a session in jeopardy. The target is 90%.
+
+| `resource` | Writes a second: peak; overload | Share | The bystanders' p99 in ms: before; during; 2 s after | Changes of the primary |
+|---|---|---|---|---|
+| `cpu` | 6,834; 6,144 | **89.9%**, and 85% in an earlier run | 33; 1,107; 45 | 0 |
+| `link` | 3,615; 3,543 | 98% | 6.8; 256; 7.4 | 0 |
+| `packets` | 2,899; 2,590 | **89%** | 5.8; 382; 7.0 | **2**, with outages of 22 and 89 ms |
+| `disk` | 5,432; 4,446 | **82%** | 23; 625; 20 | 0 |
+
+We did not profile the run with limited packets. Its overload also has the renewals of 5,000 more clients. The primary changed at the start and at the end of that overload.
+
 ## Twice the load that the CPU can carry
 
-The cell kept 80-88% of its peak in three runs of `overload` with a `duration` of 5-8 s. We sampled the members with `perf`, and counted the clients' frames by kind.
+Before these changes, the cell kept 80-88% of its peak in three runs of `overload` with a `duration` of 5-8 s. We sampled the members with `perf`, and counted the clients' frames by kind.
 The shares exclude the fifth of the members' time that the drill's own stops cost.
 
 | | Peak: 3,000 clients | Overload: 8,000 clients |
@@ -26,7 +39,7 @@ The shares exclude the fifth of the members' time that the drill's own stops cos
 
 ## Twice the load that a disk can carry
 
-The cell kept 82% and 86% of its peak. **The peak is too high, because it is short.** A write of 1 KiB costs a voter 4.0 kB while its log still grows, so 18 MB/s carry about 4,550 writes a second.
+The cell kept 82-86% of its peak in three runs. **The peak is too high, because it is short.** A write of 1 KiB costs a voter 4.0 kB while its log still grows, so 18 MB/s carry about 4,550 writes a second.
 The peak phase also fills the write buffer of 24 MiB and a log segment of 16 MiB that is already prepared, which together are a fifth of what the disk writes in its 10 s.
 
 | Load on disks of 18 MB/s | Writes a second |
