@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
 	"os"
 	"testing"
 
@@ -92,6 +94,34 @@ func TestAdministrationFromInitializationToRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(file.Content))
 	require.NoError(t, getError(operator.Put(ctx, "/a", nil)))
+}
+
+func TestReplaceMemberChangesThePeerAddress(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
+	operator := celltest.ConnectClient(t, cell.Endpoints()...)
+	// The primary dials each peer address, so no other test may bind its port.
+	reserveAddress := func() string {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener.Addr().String()
+	}
+	oldAddress, newAddress := reserveAddress(), reserveAddress()
+	celltest.CompleteChange(t, func(ctx context.Context, _ bool) error {
+		return getError(operator.AddGatewayOnlyMember(ctx, "gateway", oldAddress))
+	})
+	celltest.CompleteChange(t, func(ctx context.Context, _ bool) error {
+		return getError(operator.ReplaceMember(ctx, "gateway", newAddress))
+	})
+
+	status, err := operator.ListMembers(celltest.NewContext(t))
+	require.NoError(t, err)
+	addresses := map[string]string{}
+	for _, member := range status.Members {
+		addresses[member.Name] = member.PeerAddress
+	}
+	voter := cell.Replicas[0]
+	require.Equal(t, map[string]string{voter.Name: voter.PeerAddress, "gateway": newAddress}, addresses)
 }
 
 func restoreCell(t *testing.T, cell *celltest.Cell, saved []byte) {

@@ -171,7 +171,20 @@ func TestAdministration(t *testing.T) {
 		for owner, err := range operator.ListShards(ctx, groupPath) {
 			require.NoError(t, err)
 			ownerNames = append(ownerNames, owner.WorkerName)
+			lock, err := operator.GetLock(ctx, shards.LockPath(groupPath, owner.Index))
+			require.NoError(t, err)
+			require.Len(t, lock.Holders, 1)
+			require.Equal(t, owner.Sequencer, lock.Holders[0].Sequencer)
+			require.Equal(t, owner.Value, lock.Holders[0].Value)
 		}
+		listUnservedIndexes := func() (indexes []int) {
+			for shard, err := range operator.ListUnservedShards(ctx, groupPath) {
+				require.NoError(t, err)
+				indexes = append(indexes, shard.Index)
+			}
+			return indexes
+		}
+		require.Empty(t, listUnservedIndexes())
 		require.Equal(t, []string{"heavy", "heavy", "light", "heavy"}, ownerNames)
 		require.Equal(t, map[int]string{2: "light"}, g.readGroup().Pins)
 		require.Equal(t, []string{"absent"}, g.readGroup().CordonedNames)
@@ -186,6 +199,8 @@ func TestAdministration(t *testing.T) {
 			Path: groupPath, ShardCount: 4, MaxShardsPerWorker: 3, MaxConcurrentMoves: 2, ReleaseTimeout: time.Second,
 			PrepareTimeout: 30 * time.Second, UnservedCount: 4, UnownedCount: 4, MoveCount: actual.MoveCount,
 		}}, actual)
+		require.NoError(t, operator.DisableShard(ctx, groupPath, 1))
+		require.Equal(t, []int{0, 2, 3}, listUnservedIndexes())
 		require.NoError(t, operator.CreateGroup(ctx, "/other", 1))
 		require.NoError(t, operator.DeleteGroup(ctx, groupPath))
 		var paths []string

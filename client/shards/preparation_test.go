@@ -64,6 +64,12 @@ func TestCancelledPreparationEndsItsContext(t *testing.T) {
 		time.Sleep(settleTime)
 		require.Zero(t, loadedCount.Load())
 		require.Equal(t, 4, g.requireBalance(1))
+
+		require.Equal(t, []string{"zone=b"}, g.readGroup().CordonedLabels)
+		require.NoError(t, g.connectOperator().UncordonLabel(t.Context(), groupPath, "zone", "b"))
+		require.Empty(t, g.readGroup().CordonedLabels)
+		time.Sleep(preloadTime + settleTime)
+		g.requireBalance(2)
 	})
 }
 

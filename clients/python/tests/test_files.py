@@ -43,6 +43,14 @@ def test_rejected_requests_change_nothing(client: lockcell.Client) -> None:
     assert client.list_directory("/").revision == revision
 
 
+def test_transaction_requires_the_current_revision(client: lockcell.Client) -> None:
+    revision = client.put("/a", "first")
+    client.commit(lockcell.Transaction().require_revision("/a", revision).put("/a", "second"))
+    with pytest.raises(lockcell.RevisionMismatchError):
+        client.commit(lockcell.Transaction().require_revision("/a", revision).put("/a", "third"))
+    assert client.get("/a").content == b"second"
+
+
 def test_listing_spans_pages(client: lockcell.Client) -> None:
     names = [f"{index // 100:02}/{index:04}" for index in range(1100)]
     for start in range(0, len(names), 100):
