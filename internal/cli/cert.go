@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/network/pki"
-	"github.com/rookline/lockcell/internal/server"
 )
 
 const (
@@ -119,7 +118,7 @@ func (f *issueFlags) issueCertificate(output io.Writer, name string) error {
 		return err
 	}
 	request := pki.CertificateRequest{Name: name, Role: pki.Role(strings.ToLower(f.role)), Hosts: f.hosts, Validity: validity}
-	if request.Role == server.RoleVoter {
+	if request.Role == "voter" { // The name of this role in "serve --role".
 		request.Role = pki.RoleReplica
 	}
 	if request.Role.ServesClients() {
