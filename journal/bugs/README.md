@@ -58,7 +58,7 @@ that found the bug. A title says "open" if the bug was open when the entry was w
 - [history-3: an outage extended no session](history-3-outage-extends-no-session.md)
 - [Failovers with a backlog of connections delay a takeover](known-3-slow-lease-clock-during-failovers.md)
 - [known-19: a guest that is paused with its clock trusts an ended lease](known-19-stopped-clock.md)
-- [renewals-1: a cut-off member extended the lease of a crashed client](renewals-1-cut-off-member-extends-a-lease.md)
+- [renewals-1: a cut-off member extended the lease of a crashed client (narrowed, open)](renewals-1-cut-off-member-extends-a-lease.md)
 - [seed-727: two quick failovers extended the session leases](seed-727-failover-extends-leases.md)
 - [timelines-1: an admission that committed before the extension hid an outage](timelines-1-admission-hides-an-outage.md)
 - [timelines-2: a failover after a late admission extended every lease](timelines-2-late-admission-extends-the-leases.md)

@@ -85,13 +85,14 @@ In the simulator, large writes on narrow links fell from 2,300 to 525 kB/s, beca
 ## How many relays
 
 At twenty times the rates the log has 34 MB/s. With three relays for twenty gateways in one zone, each relay sent 140-165 MB/s and had under one idle core, while their children had two and the backups one child each.
-Each row is one short run on the same 4-core machines, at an offered load of 410,000 operations a second.
+Each row is one run with 6-8 kills on 4-core machines, at an offered load of 410,000 operations a second. The throughput counts the time until the backlog had ended.
+The first row had 8 kills and partly other machines.
 
 | Relays | Operations a second | Busiest parent |
 |---|---|---|
-| 3, with up to seven children each | 316,000 | A relay, 165 MB/s |
-| 5, with three children each | 361,000 | A backup, 153 MB/s; relays 73-107 |
-| 12, three for each backup | 370,000 | A backup, 223 MB/s |
+| 3, with up to seven children each | 232,000 | A relay, 165 MB/s |
+| 5, with three children each | 302,000 | A backup, 153 MB/s; relays 73-107 |
+| 12, three for each backup | 312,000 | A backup, 223 MB/s |
 
 We chose three children, because twelve relays leave the backups no headroom. A zone whose backups cannot serve that many relays keeps fewer, so that the log enters it no more often than before.
 

@@ -109,7 +109,7 @@ acknowledgement on the same link.
 ## On real processes
 
 On [separate machines](../measurements/baseline-at-scale.md), the primary sent 21.5 MB/s with 4 gateways and 21.3 MB/s with 24, in one run each. At ten times the rates the
-gateways' own CPU is now the limit. On [one machine](../../docs/performance.md#beside-release-65b3af6), four gateways at four times the rates have half the p99 of
+gateways' own CPU is now the limit. On [one machine](../measurements/earlier-releases.md#beside-release-65b3af6), four gateways at four times the rates have half the p99 of
 `65b3af6`, and the cell uses 20% more CPU. That comparison includes the new pacing and the log budget, and we have not measured each change by itself.
 
 In a fleet of 100,000 workers, the parents grew to 8 GB. By reading, a lagging gateway resent its relayed renewals after each change of its parent or its lag,

@@ -101,6 +101,10 @@ whose generators lagged by 18 to 78 ms:
 | With the override | 9.8-11.9; 10.2-12.4 | 138; 179. The load's own p99 was 403 and 487, against 87 before |
 | The same from 0.75 s of lateness on, counting at most 40 ms between slices | 10.7-14.2; 8.5-11.9 | 260; 234, on a machine that was busier still. Not kept |
 
+**It also costs latency while very large sessions end,** which counts as lateness even if the client closed them. In `test/limits`, the longest unrelated call was 643-772 ms beside the expiry of 24 full sessions,
+against 60-96 ms before this release. Beside the close of one with 1,000 watches it was 363-561 ms, against 74-83. Closing 24 such sessions takes 10 s instead of 33-37.
+A limit of 48 ms on the primary's time for a late slice gave 365 and 284 ms in one run each. It was not kept, because it gains only half, and its effect on P5 in `zone-loss` was not measured.
+
 The least rate should follow the backlog's remaining work, so that a backlog that would end in time keeps the normal pace. The state does not count that work yet.
 
 ## The sessions that were lost while the workers stopped

@@ -2,7 +2,7 @@
 
 **Problem.** 32 threads wrote and read 20,000 small files in 29 s, where a Go program on plain HTTP takes 2.3 s. The aim was three times that.
 
-All figures are seconds for those 40,000 calls on 8 cores, with three replicas on the same cores. They are single runs; the [manual](../../docs/performance.md#bursts) has the final three.
+All figures are seconds for those 40,000 calls on 8 cores, with three replicas on the same cores. They are single runs; the [manual](../measurements/earlier-releases.md#bursts) has the final three.
 
 | Step | 32 threads | asyncio |
 |---|---|---|

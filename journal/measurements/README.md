@@ -10,6 +10,8 @@ Each entry records a series of runs: the question, the machines, the results and
 - [real-machines](real-machines.md): Power loss, slow disks and clock steps on five machines.
 - [baseline-at-scale](baseline-at-scale.md): Where the time goes in `65b3af6` on many machines.
 - [tree-at-scale](tree-at-scale.md): Where the time goes with the tree, shedding and the dial scheduler, on separate machines.
+- [targets-at-scale](targets-at-scale.md): Every target beside `65b3af6`, the floor and etcd, where the time goes, and what stands in the way.
+- [earlier-releases](earlier-releases.md): The figures of earlier commits, with ZooKeeper and the peak throughput.
 - [thousand-machines](thousand-machines.md): The drill on 1,000 machines.
 - [hundred-thousand-connections](hundred-thousand-connections.md): A cell with 100,000 connections.
 - [bursts](bursts.md): A whole fleet acts at once.

@@ -1,6 +1,6 @@
 # Four and ten times the rates on separate machines
 
-[Performance](../../docs/performance.md#beside-release-1753e31) has the runs of `17a4956`. Both headline loads miss their 100 ms, for different reasons.
+[Performance](earlier-releases.md#beside-release-1753e31) has the runs of `17a4956`. Both headline loads miss their 100 ms, for different reasons.
 
 **Four times the rates.** Under kills, two replicas alternate as the primary and serve nobody. The other three machines are saturated,
 also between the kills: [one-loop-one-timer](../decisions/one-loop-one-timer.md) has their profile. Two earlier commits had 211 and 294 ms on the same machines, once
