@@ -22,12 +22,12 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) getPosition() (index uint64, format uint32) {
-	machine := s.machine.Load()
+	machine, format := s.machine.Load(), s.cellStateFormat.Load()
 	if machine == nil {
-		return 0, 0
+		return 0, format
 	}
 	position := machine.Position()
-	return position.Index, position.Format
+	return position.Index, max(position.Format, format)
 }
 
 func serveDebugHandler(ctx context.Context, listener net.Listener) error {

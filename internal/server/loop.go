@@ -80,6 +80,7 @@ func (l *nodeLoop) runRound() {
 	}
 	s.service.Deliver(n.Gateway())
 	n.Flush()
+	s.cellStateFormat.Store(n.Gateway().GetStateFormat())
 	l.commits.observeRound(n)
 	l.wakeup = n.NextWakeup()
 }

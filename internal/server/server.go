@@ -70,6 +70,8 @@ type server struct {
 
 	// machine is nil until the first engine runs. It outlives its store, whose reads then fail.
 	machine atomic.Pointer[state.Machine]
+	// cellStateFormat is the gateway's GetStateFormat as of the latest round.
+	cellStateFormat atomic.Uint32
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -30,5 +30,8 @@ Until a cell has adopted format 6, waits have no deadline in the state, and a ke
 
 **Mistake.** The first version kept the key without copying it, and it pointed into the reused buffer of the log entry.
 
+**A second mistake.** The handler took the format from its own state, so a replica that had just set its data aside sent a wait of format 5. In one run of `TestPromises`, a keyed wait there returned `lock_held`,
+and its repeat `cancelled`. The handler now uses the format that the primary has announced, and asks again after a read if that is below 6.
+
 **Tests.** `TestWaitOfAFailedReplicaEndsAtItsDeadline` and the three tests named `TestDelayed...WithoutKey...` in `internal/server/httpapi` fail on the previous code.
 `internal/core/state/lock_wait_test.go` covers each end of a wait, also after a reopen.

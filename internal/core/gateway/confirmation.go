@@ -37,6 +37,9 @@ type confirmation struct {
 // RaiseStateFormat reports that the cell's state has reached format, even if the local one has not.
 func (g *Gateway) RaiseStateFormat(format uint32) { g.stateFormat = max(g.stateFormat, format) }
 
+// GetStateFormat returns a lower bound of the format of the cell's state.
+func (g *Gateway) GetStateFormat() uint32 { return g.stateFormat }
+
 // SetMachine makes machine the one that serves reads. It has applied no entry since it was opened.
 func (g *Gateway) SetMachine(machine *state.Machine) {
 	g.servedState, g.rules = servedState{machine: machine}, machine.GetRules()

@@ -38,7 +38,8 @@ type Config struct {
 	Service Service
 	// GetHello returns the replica's current status and member directory. It must not block.
 	GetHello func() *wire.ServerHello
-	// GetPosition returns the replica's applied index and state format. It must not block. If nil, both are 0.
+	// GetPosition returns the replica's applied index and a lower bound of the cell's state format.
+	// It must not block. If nil, both are 0.
 	GetPosition func() (index uint64, format uint32)
 	// Metrics serves /metrics. If nil, that route answers 404.
 	Metrics http.Handler

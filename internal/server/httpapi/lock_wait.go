@@ -98,11 +98,14 @@ func (a *acquireAttempt) execute(acquire *wire.Acquire) *wire.Response {
 		return response
 	}
 	a.handler.Service.LeaveLoop(ctx)
-	if a.id == nil && !a.hasFormat6 {
-		// The state machine would execute an overtaken acquire, so an outage must delay a read instead.
+	if !a.hasFormat6 {
+		// Before format 6 the state machine would execute an overtaken acquire, so an outage must delay a read instead.
+		// After that read, a replica without a state also knows the cell's format.
 		if response := a.handler.Service.Execute(ctx, newUsageRequest(), nil); response.GetError() != nil {
 			return response
 		}
+		_, format := a.handler.GetPosition()
+		a.hasFormat6 = format >= wire.StateFormat6
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.arrivalTime.Add(a.timeout))
 	defer cancel()

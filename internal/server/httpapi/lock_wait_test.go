@@ -104,6 +104,19 @@ func TestWaitKeepsQueuePositionAcrossFailover(t *testing.T) {
 	}
 }
 
+// A replica that has lost its state learns the cell's format only from the primary.
+func TestRepeatOfAWaitThatBeganOnAnEmptyReplicaReturnsItsTimeout(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.gatewayFormat = wire.OldestStateFormat
+	gateway := lock.startGateway(func(_ *wire.Request, execute func() *wire.Response) *wire.Response {
+		lock.gatewayFormat = wire.StateFormatVersion
+		return execute()
+	})
+	for _, client := range []*apiClient{gateway, lock.apiClient} {
+		(<-lock.startWait(t.Context(), client, 20, keyHeader)).requireError(http.StatusConflict, "lock_held")
+	}
+}
+
 func TestDisconnectLeavesNoWaiter(t *testing.T) {
 	lock := newContendedLock(t)
 	for _, headers := range keyVariants {
